@@ -16,6 +16,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Storing unlogged tables as logged ones](decisions/unlogged-tables.md)
 - [Importing a live PostgreSQL database](decisions/live-import.md)
 - [Logical replication out of a branch](decisions/logical-replication.md)
+- [Usage for billing](decisions/usage-export.md)
 - [Repairing many small segments](decisions/batched-repair.md)
 - [Batches and pacing](decisions/batches-and-pacing.md)
 - [What requests to the log wait for, and who paces them](decisions/sender-pacing.md)

@@ -31,6 +31,7 @@ mod lockouts;
 mod log_outages;
 mod logical_replication;
 mod logs;
+mod metering;
 mod neighbors;
 mod neon_api;
 mod passwords;
@@ -260,6 +261,7 @@ fn main() -> ExitCode {
         logical_replication::permit_only_logical_replication_with_pgoutput: [15, 18],
         logical_replication::end_a_stream_at_a_revocation_or_a_restart: [18],
         logical_replication::count_retained_wal_against_the_quota: [18],
+        metering::count_instance_time_and_egress_by_kind_of_branch: [18],
         logs::show_errors_slow_statements_and_stops: [18],
         logs::hide_parameters_and_passwords_of_failed_statements: [15, 18],
         logs::list_and_terminate_sessions: [15, 18],

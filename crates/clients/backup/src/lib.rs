@@ -64,7 +64,7 @@ pub use erase::{EraseReport, ErasedTenants, erase_tenants, find_tenants_to_erase
 pub use expiry::{ExpiredBackups, list_expired_backups};
 pub use follow::{FollowEvent, FollowOptions, follow_cluster};
 pub use listing::{BackupSummary, BackupTenant};
-pub use repository::Repository;
+pub use repository::{Repository, open_location};
 pub use restore::{RestoreOptions, RestoreReport, restore_backup};
 pub use selection::BackupSelector;
 use tokio_util::task::AbortOnDropHandle;

@@ -119,6 +119,11 @@ fn describe_read_error(path: &Path, error: object_store::Error) -> anyhow::Error
     }
 }
 
+/// Opens `location` like [`Repository::open`], for objects other than backups.
+pub fn open_location(location: &str) -> Result<Arc<dyn ObjectStore>> {
+    Ok(Repository::open(location, true, None)?.store.clone())
+}
+
 impl Repository {
     /// `location` is `s3://BUCKET[/PREFIX]` or a directory, which is created if `may_create`.
     pub fn open(location: &str, may_create: bool, key: Option<EncryptionKey>) -> Result<Arc<Self>> {

@@ -30,6 +30,10 @@ impl ApiClient {
         self.get_json(&add_query("/v1/usage", options)).await
     }
 
+    pub async fn list_usage_totals(&self, options: &PageOptions) -> Result<UsageTotalsList> {
+        self.get_json(&add_query("/v1/usage/totals", options)).await
+    }
+
     pub async fn list_keys(&self) -> Result<Vec<Key>> {
         Ok(self.get_json::<KeyList>("/v1/keys").await?.keys)
     }

@@ -19,6 +19,7 @@ mod setup;
 mod sql_value;
 mod tenant;
 mod token;
+mod usage_totals;
 
 use std::fmt;
 
@@ -40,6 +41,7 @@ pub use setup::*;
 pub use sql_value::{BorrowedText, SqlValue};
 pub use tenant::*;
 pub use token::*;
+pub use usage_totals::*;
 use utoipa::{IntoParams, ToSchema};
 
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";

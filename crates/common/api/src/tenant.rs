@@ -144,7 +144,7 @@ pub struct Usage {
     pub logical_bytes: u64,
     /// The bytes that one storage replica holds, history included.
     pub physical_bytes: u64,
-    /// What counts against `max_storage_bytes`. Far below the quota, it may include collected history.
+    /// What counts against `max_storage_bytes`. It can include history that was collected in the last ten minutes.
     pub storage_bytes: u64,
     /// Live branches.
     pub branch_count: u64,

@@ -16,6 +16,7 @@ pub mod history;
 pub mod instances;
 pub mod keys;
 pub mod lookup;
+pub mod metering;
 pub mod metrics;
 pub mod ownership;
 pub mod passwords;
@@ -32,6 +33,7 @@ pub mod tenant;
 pub mod tenant_moves;
 pub mod ticket;
 pub mod token_list;
+pub mod usage_totals;
 pub mod verification;
 
 use serde::{Serialize, de::DeserializeOwned};

@@ -81,6 +81,8 @@ pub struct SnapshotInfo {
     pub is_writable: bool,
     /// Work on a protected branch precedes the tenant's other work.
     pub is_protected: bool,
+    /// Whether the branch has had a TTL since its creation.
+    pub is_throwaway: bool,
     /// The position has left the retention window, so less than `RETENTION_GRACE_PERIOD` remains to lease it.
     pub needs_lease: bool,
     /// Whether a forced recovery created the timeline, so that its `fork_lsn` is the branch's head at that recovery.

@@ -5,7 +5,7 @@ use std::ops::{Index, IndexMut};
 use pagefork_types::{PartitionId, Result, TenantId, ensure};
 use serde::{Deserialize, Serialize};
 
-use crate::define_request;
+use crate::{define_request, metering::Meters};
 
 /// The limits of one tenant across the cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -186,6 +186,8 @@ pub struct UsageReport {
     pub tenant_id: TenantId,
     /// Since the previous report.
     pub usage: UsageCounters,
+    /// Since the previous report.
+    pub meters: Meters,
     /// The limits under which `usage` was admitted. If a limit has been lowered since, the leader
     /// scales the charge down, so that the tenant has no debt for work that was within its quota.
     pub rate_limits: PerRate<u64>,

@@ -11,6 +11,7 @@ use crate::{
     define_request, define_tenant_request,
     directory::{DirectoryEntry, DirectoryRequestKey},
     lookup::LockOwner,
+    metering::Meters,
     quota::UsageCounters,
 };
 
@@ -80,6 +81,7 @@ pub enum MoveDecision {
 pub struct VolatileTenantState {
     pub lock_holders: Vec<(TimelineId, LockOwner)>,
     pub counters: UsageCounters,
+    pub meters: Meters,
     /// The reserved connections, by `ReportUsage::client_id`.
     pub reservations: Vec<(u64, u64)>,
 }

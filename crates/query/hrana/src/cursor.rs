@@ -110,6 +110,7 @@ impl Cursor {
             returns_rows: true,
             has_released_lock: false,
             step_start_length: 0,
+            row_bytes: 0,
             held_chunks: None,
         };
         let wait_for_interrupt = async {
@@ -149,6 +150,8 @@ struct EntryWriter<'a, 'b> {
     has_released_lock: bool,
     /// The length of `output` before the entries of the running step.
     step_start_length: usize,
+    /// The size of the running step's row entries.
+    row_bytes: usize,
     /// Present once the running step has shown that it is a write.
     held_chunks: Option<HeldChunks>,
 }
@@ -194,6 +197,7 @@ impl EntryWriter<'_, '_> {
                 Err(error) => Err(stream.refuse_statement(statement, store, error).await),
             };
             self.stops_immediately.store(false, Ordering::Relaxed);
+            stream.add_egress(std::mem::take(&mut self.row_bytes));
             outcomes.push(if result.is_ok() {
                 StepOutcome::Succeeded
             } else {
@@ -313,6 +317,7 @@ impl RowVisitor for EntryWriter<'_, '_> {
         self.output.write_row(&mut row).inspect_err(|_| self.output.truncate_to(start_length))?;
         self.output.json.write_raw("}\n");
         let length = self.output.get_length();
+        self.row_bytes += length - start_length;
         match &mut self.held_chunks {
             Some(chunks) if length - self.step_start_length >= CHUNK_BYTES => {
                 chunks.push_chunk(self.output, self.step_start_length, &row)?

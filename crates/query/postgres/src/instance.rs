@@ -26,6 +26,7 @@ use crate::{
     installation::Installation,
     limits::Limits,
     logical_replication,
+    metering::meter_instance,
     pacing::pace_processes,
     registry::Instance,
     server::{SOCKET_NAME, Server},
@@ -171,6 +172,7 @@ async fn try_run_instance(
             tokio::select! {
                 () = instance.wait_until_stopping_after_work(limits.idle_timeout, count_operations) => Ok(Some(instance_count)),
                 never = run_checkpoints(&server) => match never {},
+                never = meter_instance(service.client.get_tenant_quota(tenant.id), info.is_throwaway, limits.memory_bytes) => match never {},
             }
         };
         // A server that has started is shut down cleanly, even if it has accepted no session.

@@ -29,6 +29,7 @@ mod instance;
 mod limits;
 mod logical_replication;
 mod message_types;
+mod metering;
 mod metrics;
 mod open_sessions;
 mod options;

@@ -193,6 +193,7 @@ impl Relay<'_> {
             times.add_duration(Stage::Lookup, response_time.elapsed());
             record_request(RequestKind::PostgresStatement, &times);
         }
+        self.instance.server.volume.add_egress(bytes.len());
         self.protocol.send_response(client, bytes).await
     }
 

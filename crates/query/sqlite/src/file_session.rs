@@ -202,6 +202,11 @@ impl FileSession {
         None
     }
 
+    /// Returns `None` outside a transaction.
+    pub fn is_throwaway(&self) -> Option<bool> {
+        self.transaction.as_ref().map(|transaction| transaction.get_info().is_throwaway)
+    }
+
     pub fn has_transaction(&self) -> bool {
         self.transaction.is_some()
     }

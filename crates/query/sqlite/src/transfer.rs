@@ -129,6 +129,8 @@ impl SqliteEngine {
             .map_or(stored_bytes, |size_bytes| size_bytes.min(stored_bytes));
         let memory_permit = self.reserve_buffers(&snapshot, size_bytes)?;
 
+        let (quota, is_throwaway) =
+            (self.get_tenant_quota(snapshot.get_tenant_id()), info.is_throwaway);
         let window_bytes = MAX_PAGES_PER_READ as u64 * page_size;
         let read_window = move |start: u64| {
             let (snapshot, _memory_permit) = (snapshot.clone(), &memory_permit);
@@ -143,7 +145,10 @@ impl SqliteEngine {
         let chunks = stream::iter((0..size_bytes).step_by(window_bytes as usize))
             .map(read_window)
             .buffered(CONCURRENT_READ_COUNT)
-            .map(|result| result.map_err(|cause| error!(Internal, "a read failed: {cause}"))?);
+            .map(|result| result.map_err(|cause| error!(Internal, "a read failed: {cause}"))?)
+            .inspect(move |chunk: &Result<Bytes>| {
+                quota.add_egress(is_throwaway, chunk.as_ref().map_or(0, Bytes::len))
+            });
         Ok((size_bytes, chunks))
     }
 

@@ -21,12 +21,13 @@ pub struct Volume(Arc<Attachment>);
 struct Attachment {
     server: FileServer,
     branch: Arc<Branch>,
+    is_throwaway: bool,
     detachment: OnceCell<()>,
 }
 
 impl Volume {
-    pub(crate) fn new(server: FileServer, branch: Arc<Branch>) -> Self {
-        Self(Arc::new(Attachment { server, branch, detachment: OnceCell::new() }))
+    pub(crate) fn new(server: FileServer, branch: Arc<Branch>, is_throwaway: bool) -> Self {
+        Self(Arc::new(Attachment { server, branch, is_throwaway, detachment: OnceCell::new() }))
     }
 
     pub fn get_epoch(&self) -> Lsn {
@@ -102,6 +103,11 @@ impl Volume {
     /// Returns whether a checkpoint is committed. In a new fork it is not.
     pub fn is_persisting(&self) -> bool {
         self.0.branch.state.lock().policy.phase == Phase::Persisting
+    }
+
+    /// Counts bytes that the instance sends to a client.
+    pub fn add_egress(&self, size_bytes: usize) {
+        self.0.branch.quota.add_egress(self.0.is_throwaway, size_bytes);
     }
 
     /// Returns the number of file operations, encoded pages and retries during outages so far.
@@ -187,7 +193,7 @@ impl Volume {
 
     /// Releases the ownership. Call it once no process uses the files.
     pub async fn detach(&self) {
-        let Attachment { server, branch, detachment } = &*self.0;
+        let Attachment { server, branch, detachment, .. } = &*self.0;
         detachment.get_or_init(|| server.detach_branch(branch)).await;
     }
 

@@ -16,6 +16,7 @@ use crate::{
     Command, Effects, PartitionSettings, RecordCommand, RulesVersion, Segment, Tenant,
     access::require_admin,
     idempotency::store::OutcomeStore,
+    metering::state::PurgedUsage,
     moves::state::Moves,
     sessions::ClientSessions,
     tenant::{ApplyContext, Lifecycle},
@@ -55,13 +56,19 @@ pub struct Catalog {
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<6, _, _>")]
     pub(crate) moves: Moves,
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<9, _, _>")]
-    extensions: pagefork_types::codec::NoExtensions,
+    pub(crate) extensions: CatalogExtensions,
     /// Counts the changes of tenants in this process. No command reads it.
     #[serde(skip)]
     change_number: u64,
     /// The `change_number` at which a tenant last moved or was purged.
     #[serde(skip)]
     removal_change_number: u64,
+}
+
+pagefork_types::define_extensions! {
+    pub(crate) struct CatalogExtensions {
+        0 => pub purged_usage: PurgedUsage,
+    }
 }
 
 /// What the indexes that span tenants record of one tenant.
@@ -100,6 +107,7 @@ impl Catalog {
             self.raise_rules_version(version, effects);
         }
         self.outcomes.remove_expired_entries(self.time);
+        self.extensions.purged_usage.remove_expired_tenants(self.time);
         if let Some(tenant) = self.discarded_tenants.last_mut()
             && Arc::make_mut(tenant).free_memory_slice()
         {
@@ -156,6 +164,7 @@ impl Catalog {
             }
             Command::UpdateUsage(updates) => {
                 for (tenant_id, update) in updates {
+                    self.extensions.purged_usage.apply_update(tenant_id, &update);
                     self.modify_tenant(tenant_id, effects, |tenant, context| {
                         tenant.apply_usage_update(update, context.rules_version)
                     });
@@ -317,9 +326,14 @@ impl Catalog {
         tenant.change_number = self.change_number;
         let (old_values, was_serving) = (IndexedValues::compute(tenant), tenant.is_serving());
         let (now, rules_version, settings) = (self.time, self.rules_version, &self.settings);
+        let old_storage_bytes = tenant.divide_storage_bytes();
         let output = modify(tenant, &mut ApplyContext { now, rules_version, settings, effects });
+        tenant.advance_storage_meter(now, old_storage_bytes);
         if was_serving && !tenant.is_serving() {
             effects.ended_ownerships.push(EndedOwnership { tenant_id, timeline_id: None });
+        }
+        if tenant.lifecycle == Lifecycle::Purged && rules_version.meters_usage() {
+            self.extensions.purged_usage.add_tenant(tenant.compute_usage_totals(now), now);
         }
         let (new_values, lifecycle) = (IndexedValues::compute(tenant), tenant.lifecycle);
         self.update_indexes(tenant_id, old_values, new_values);
@@ -417,6 +431,10 @@ impl Catalog {
         let deadline = self.deadlines.get_min().map(|&(time, _)| time);
         let deadline = deadline.into_iter().chain(self.outcomes.get_next_expiry()).min();
         if self.discarded_tenants.is_empty() { deadline } else { Some(self.time) }
+    }
+
+    pub fn list_tenant_ids(&self) -> impl Iterator<Item = TenantId> {
+        self.tenants.keys().copied()
     }
 
     pub fn list_tenants_to_measure(&self) -> OrdSet<TenantId> {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use pagefork_protocol::{
     cluster::{Assignment, NodeState},
     lookup::TimelineEvent,
+    metering::Meters,
     ownership::EndedOwnership,
     quota::UsageCounters,
     record::{IdempotencyKey, Record, RequestId},
@@ -54,7 +55,7 @@ pub enum Command {
     MoveTenant(MoveStep),
 }
 
-/// The source of a move applies the first three steps, and its target the next three.
+/// The source of a move applies `Freeze`, `Cancel` and `Commit`, and its target `StoreChunk`, `Activate` and `Discard`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum MoveStep {
     /// Fails unless the tenant is live, and has not seen the move's epoch or a later one.
@@ -67,8 +68,8 @@ pub enum MoveStep {
     /// Replaces the tenant with a tombstone. Fails unless the tenant is frozen for this move.
     Commit(TenantMove),
     StoreChunk(StoreTenantChunk),
-    /// Follows the source's `Commit`. `counters` are the cumulative values at the source's leader.
-    Activate {
+    /// An `Activate` without `meters`. Only old logs hold it.
+    LegacyActivate {
         tenant_move: TenantMove,
         counters: UsageCounters,
     },
@@ -98,6 +99,12 @@ pub enum MoveStep {
         location: TenantLocation,
     },
     RestoreDepartedCopy(RestoreDepartedCopy),
+    /// Follows the source's `Commit`. `counters` and `meters` are the cumulative values at the source's leader.
+    Activate {
+        tenant_move: TenantMove,
+        counters: UsageCounters,
+        meters: Meters,
+    },
 }
 
 /// What the leader has learned about a tenant outside the log. Applying it twice changes nothing.
@@ -107,6 +114,18 @@ pub enum UsageUpdate {
     Counters(UsageCounters),
     /// The tenant occupied `physical_bytes` when it had written `written_bytes` in total.
     Storage { physical_bytes: u64, written_bytes: u64 },
+    /// Cumulative values.
+    Meters(Meters),
+}
+
+impl UsageUpdate {
+    pub(crate) fn raise_counters(&self, counters: &mut UsageCounters, meters: &mut Meters) {
+        match self {
+            Self::Counters(values) => *counters = counters.combine_with(values, u64::max),
+            Self::Meters(values) => *meters = meters.combine_with(values, u64::max),
+            Self::Storage { .. } => {}
+        }
+    }
 }
 
 /// Drops a segment's backlog up to `durable_lsn`. Ignored unless its placement still has `epoch`,

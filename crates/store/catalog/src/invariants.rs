@@ -185,6 +185,12 @@ impl Tenant {
         for (field, is_consistent) in [
             ("usage.branch_count", self.usage.branch_count == live_branches.len() as u64),
             ("usage.logical_bytes", self.usage.logical_bytes == logical_bytes),
+            (
+                "storage_meter.throwaway_bytes",
+                self.extensions
+                    .storage_meter
+                    .is_none_or(|it| it.throwaway_bytes == self.count_throwaway_bytes()),
+            ),
             ("live_branches", self.names.get_live().iter().eq(live_branches)),
             // No TTL runs during a restore from a backup.
             ("deadlines", self.settings.is_restoring || ttl_deadlines.eq(&ttl_ends)),

@@ -31,6 +31,7 @@ mod idempotency;
 mod instance_settings;
 mod invariants;
 mod lookups;
+mod metering;
 mod migrations;
 mod moves;
 mod placement;

@@ -59,6 +59,7 @@ impl Tenant {
             is_writable: is_head
                 && self.has_permission(request.principal, branch, Permission::Write),
             is_protected: branch.is_protected(),
+            is_throwaway: branch.state.is_throwaway(),
             needs_lease: self.is_in_grace_period(timeline, position.lsn, now),
             has_lost_fork_point: self.recovered_timelines.contains(&timeline.link.id),
             committer_id: None,

@@ -26,16 +26,18 @@ pub enum RulesVersion {
     AcyclicParents,
     /// Version 8 records with each timeline whose passwords it accepts.
     ProtectionEpochs,
+    /// Version 9 keeps a pinned fork on one query node.
+    PinnedForks,
 }
 
 impl RulesVersion {
     /// The newest version that this release applies.
-    pub const CURRENT: Self = Self::ProtectionEpochs;
+    pub const CURRENT: Self = Self::PinnedForks;
 
     /// A leader commits this version before it proposes a record. Every node of such a cluster can apply it.
     pub const fn from_cluster_version(cluster_version: ClusterVersion) -> Self {
         match cluster_version.0 {
-            ..=1 => Self::ProtectionEpochs,
+            ..=1 => Self::PinnedForks,
             _ => Self::CURRENT,
         }
     }
@@ -180,5 +182,9 @@ define_rules! {
         marks_incomplete_outcomes,
         /// A timeline records its protection epoch and its former branch, and a pin the timelines of a forced recovery.
         records_protection_epochs,
+    }
+    PinnedForks {
+        /// A tenant's storage is integrated over time, and its usage outlasts its purge.
+        meters_usage,
     }
 }

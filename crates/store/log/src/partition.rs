@@ -234,7 +234,11 @@ impl StateMachine for PartitionMachine {
             .map(|command| {
                 recent_revocations.observe_command(catalog, &command);
                 let writer_id = get_writing_tenant(&command);
-                if let Command::MoveTenant(MoveStep::Activate { tenant_move, .. }) = &command {
+                if let Command::MoveTenant(
+                    MoveStep::Activate { tenant_move, .. }
+                    | MoveStep::LegacyActivate { tenant_move, .. },
+                ) = &command
+                {
                     arrived_ids.push(tenant_move.tenant_id);
                 }
                 if let (Command::MoveTenant(MoveStep::RestoreDepartedCopy(_)), Some(leader)) =

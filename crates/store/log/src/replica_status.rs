@@ -24,7 +24,7 @@ use crate::{
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_SEGMENTS_PER_REQUEST: usize = 8192;
 
-type ReplicaStatuses = FxHashMap<(NodeId, SegmentKey), SegmentStatus>;
+pub(crate) type ReplicaStatuses = FxHashMap<(NodeId, SegmentKey), SegmentStatus>;
 
 pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     router.add_route(node.clone(), list_segments);

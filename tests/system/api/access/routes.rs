@@ -86,6 +86,7 @@ const ROUTES: &[(&str, Caller, &str)] = &[
     ("GET /v1/tenants/{tenant}/sessions", Owner, ""),
     ("DELETE /v1/tenants/{tenant}/sessions/{session_id}", Owner, ""),
     ("GET /v1/usage", Admin, ""),
+    ("GET /v1/usage/totals", Admin, ""),
     ("GET /v1/top", Admin, ""),
     ("GET /v1/audit", Admin, ""),
 ];

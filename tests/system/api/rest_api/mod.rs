@@ -13,3 +13,4 @@ mod restore;
 mod tenant_moves;
 mod tenants;
 mod tokens;
+mod usage_export;

@@ -306,7 +306,7 @@ impl Stream {
             }
             return Err(error);
         }
-        let is_closing = &mut Some(is_closing);
+        let (is_closing, start_length) = (&mut Some(is_closing), output.get_length());
         match operation {
             SqlOperation::Execute(statement) => {
                 output.json.write_raw(r#"{"type":"execute","result":"#);
@@ -348,7 +348,15 @@ impl Stream {
             }
         }
         output.json.write_raw("}");
+        self.add_egress(output.get_length() - start_length);
         Ok(())
+    }
+
+    /// Results that precede the session's first snapshot have no rows of the branch, and are not counted.
+    pub fn add_egress(&self, size_bytes: usize) {
+        if let Some(is_throwaway) = self.session.is_throwaway() {
+            self.target.context.quota.add_egress(is_throwaway, size_bytes);
+        }
     }
 
     pub async fn execute_statement(

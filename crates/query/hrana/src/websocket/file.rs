@@ -149,6 +149,11 @@ impl FileSocket {
             (response, session) =
                 service.engine.run_task(target.branch.tenant_id, &target.context.quota, task).await;
             monitor.record_request(session.has_transaction());
+            if let (Some(Ok(FileResponse::Data(bytes))), Some(is_throwaway)) =
+                (&response, session.is_throwaway())
+            {
+                target.context.quota.add_egress(is_throwaway, bytes.len());
+            }
             if let Some(response) = response {
                 let release_locks = || {
                     session.cancel_lock_request();

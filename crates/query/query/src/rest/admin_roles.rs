@@ -12,7 +12,9 @@ pub(super) fn is_route_permitted(role: AdminRole, method: &Method, route: &str) 
         (AdminRole::Full, _) => true,
         (AdminRole::Backup, _) => route.starts_with(HTTP_PATH_PREFIX),
         (AdminRole::Metrics, "/metrics" | "/v1/cluster" | "/v1/cluster/metrics")
-        | (_, "/v1/top" | "/v1/usage" | "/v1/tenants/{tenant}/usage") => method.is_safe(),
+        | (_, "/v1/top" | "/v1/usage" | "/v1/usage/totals" | "/v1/tenants/{tenant}/usage") => {
+            method.is_safe()
+        }
         (
             AdminRole::Provisioning,
             "/v1/tenants" | "/v1/tenants/{tenant}" | "/v1/tenants/{tenant}/undelete",

@@ -38,6 +38,7 @@ mod tokens;
 mod transfer;
 mod upgrades;
 mod usage;
+mod usage_totals;
 mod verification;
 
 use std::sync::{Arc, LazyLock};
@@ -115,6 +116,7 @@ fn create_routes() -> OpenApiRouter<Arc<RestState>> {
         .routes(routes!(sessions::list_sessions))
         .routes(routes!(sessions::terminate_session))
         .routes(routes!(usage::list_usage))
+        .routes(routes!(usage_totals::list_usage_totals))
         .routes(routes!(usage::list_top_tenants))
         .routes(routes!(tokens::describe_token))
         .routes(routes!(tokens::create_token, token_list::list_tokens))

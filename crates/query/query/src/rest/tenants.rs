@@ -337,7 +337,7 @@ async fn describe_tenant(context: &RequestContext, name: String, info: TenantInf
     }
 }
 
-fn convert_engine(engine: tenant::Engine) -> Engine {
+pub(super) fn convert_engine(engine: tenant::Engine) -> Engine {
     match engine {
         tenant::Engine::Sqlite => Engine::Sqlite,
         tenant::Engine::Postgres { .. } => Engine::Postgres,

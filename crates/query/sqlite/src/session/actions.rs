@@ -167,6 +167,7 @@ impl Session {
         let connection = self.connection.as_mut().expect("a connection was attached");
         if let Some(transaction) = connection.get_transaction() {
             set_task_priority(Priority::from_protection(transaction.get_info().is_protected));
+            self.is_throwaway = Some(transaction.get_info().is_throwaway);
         }
         let (cached_sql, mut statement) = match kind
             .is_cacheable()

@@ -79,6 +79,7 @@ pub struct Session {
     commit_slot: Option<Arc<CommitSlot>>,
     commit_lsn: Option<Lsn>,
     read_lsn: Option<Lsn>,
+    is_throwaway: Option<bool>,
     is_cancelled: bool,
     interrupt: Interrupt,
     /// See [`Self::observe_lock`].
@@ -122,6 +123,7 @@ impl Session {
             commit_slot: None,
             commit_lsn: None,
             read_lsn: None,
+            is_throwaway: None,
             is_cancelled: false,
             interrupt: Interrupt::default(),
             lock_flag: None,
@@ -218,6 +220,11 @@ impl Session {
     /// A server applies `Abort`, and the client's end of an aborted transaction. The session applies the other events.
     pub fn apply_event(&mut self, event: TransactionEvent) {
         self.transaction = std::mem::take(&mut self.transaction).apply_event(event);
+    }
+
+    /// Returns `None` until a statement has opened a snapshot on this node.
+    pub fn is_throwaway(&self) -> Option<bool> {
+        self.is_throwaway
     }
 
     pub fn get_branch(&self) -> &Arc<BranchAddress> {

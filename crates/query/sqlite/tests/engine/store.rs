@@ -193,6 +193,7 @@ async fn find_snapshot(state: &SharedState, request: &OpenSnapshot) -> Result<Sn
         lsn,
         attributes: state.versions[&lsn].attributes,
         is_protected: request.branch == "main",
+        is_throwaway: false,
         is_writable,
     })
 }

@@ -49,7 +49,7 @@ impl FileServer {
             confirmed_time,
         };
         let branch = Arc::new(Branch::new(client.clone(), claim, info, state));
-        let volume = Volume::new(self.clone(), branch.clone());
+        let volume = Volume::new(self.clone(), branch.clone(), info.is_throwaway);
         branch.clone().watch_ownership(node_lease);
         // With its parent's counters, autovacuum would copy the parent's tables into the fork.
         if history == BranchHistory::NewFork && volume.is_shut_down() {

@@ -179,6 +179,7 @@ impl Tenant {
             self.deadlines.extend(
                 state.get_purge_time().map(|time| (time, Deadline::PurgeBranch(timeline_id))),
             );
+            self.change_throwaway_bytes(u64::saturating_add, self.get_throwaway_bytes(timeline_id));
             self.usage.branch_count += 1;
             self.usage.logical_bytes += self.get_logical_bytes(attributes);
         }
@@ -186,6 +187,7 @@ impl Tenant {
 
     /// The inverse of [`Self::attach_branch`].
     pub(crate) fn detach_branch(&mut self, timeline_id: TimelineId) -> Branch {
+        self.change_throwaway_bytes(u64::saturating_sub, self.get_throwaway_bytes(timeline_id));
         let timeline = self.timelines.get_timeline_mut(timeline_id);
         let (branch, attributes) = (
             timeline.branch.take().expect("the timeline has a branch"),

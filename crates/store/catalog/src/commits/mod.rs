@@ -156,6 +156,9 @@ impl Tenant {
             commits.transaction_lsn = Some(lsn);
         }
         commits.written_bytes += written_bytes + staged_bytes;
+        if self.get_throwaway_bytes(timeline_id) > 0 {
+            self.change_throwaway_bytes(u64::saturating_add, written_bytes + staged_bytes);
+        }
         let event =
             TimelineEvent::Committed { timeline_id, base_lsn, lsn, pages: page_numbers, ranges };
         context.effects.events.push((self.id, lsn, event));

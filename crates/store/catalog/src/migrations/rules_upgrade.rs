@@ -89,6 +89,9 @@ impl Tenant {
             self.lsn_offset = self.last_lsn.0.saturating_sub(context.now.0);
             self.upgraded_at = context.now;
         }
+        if is_new(RulesVersion::meters_usage) {
+            self.start_storage_meter(context.now);
+        }
     }
 
     /// Gives the full retention period to the timelines that `RulesVersion::Initial` limited to the TTL which

@@ -125,10 +125,18 @@ impl Catalog {
                 let copy = self.moves.incoming.entry(chunk.tenant_move).or_default();
                 copy.chunks.insert(chunk.index, chunk);
             }
-            MoveStep::Activate { tenant_move, counters } => {
+            MoveStep::LegacyActivate { tenant_move, counters } => {
+                let step = MoveStep::Activate { tenant_move, counters, meters: Default::default() };
+                self.apply_move_step(step, effects)?;
+            }
+            MoveStep::Activate { tenant_move, counters, meters } => {
                 if let Some(copy) = self.moves.incoming.remove(&tenant_move) {
                     let result = self.activate_tenant(tenant_move, &copy, counters, effects);
                     result.inspect_err(|_| effects.needs_erasure = true)?;
+                    self.modify_tenant(tenant_move.tenant_id, effects, |tenant, context| {
+                        tenant
+                            .apply_usage_update(UsageUpdate::Meters(meters), context.rules_version)
+                    });
                 }
             }
             MoveStep::Discard(tenant_move) => {

@@ -3,6 +3,7 @@
 pub(crate) mod storage_account;
 
 use pagefork_protocol::{
+    metering::Meters,
     quota::{Quota, StorageState},
     record::Record,
     storage::{SegmentChange, SegmentRecord},
@@ -41,6 +42,10 @@ impl Tenant {
 
     pub fn get_usage(&self) -> &TenantUsage {
         &self.usage
+    }
+
+    pub fn get_meters(&self) -> Meters {
+        self.extensions.meters
     }
 
     /// Returns what counts against `max_storage_bytes`.
@@ -145,15 +150,11 @@ impl Tenant {
     }
 
     pub(crate) fn apply_usage_update(&mut self, update: UsageUpdate, rules_version: RulesVersion) {
-        match update {
-            UsageUpdate::Counters(counters) => {
-                self.usage.counters = self.usage.counters.combine_with(&counters, u64::max);
-            }
-            UsageUpdate::Storage { physical_bytes, written_bytes } => {
-                let later_bytes = self.usage.written_bytes.saturating_sub(written_bytes);
-                self.storage
-                    .apply_measurement(physical_bytes.saturating_add(later_bytes), rules_version);
-            }
+        update.raise_counters(&mut self.usage.counters, &mut self.extensions.meters);
+        if let UsageUpdate::Storage { physical_bytes, written_bytes } = update {
+            let later_bytes = self.usage.written_bytes.saturating_sub(written_bytes);
+            self.storage
+                .apply_measurement(physical_bytes.saturating_add(later_bytes), rules_version);
         }
     }
 

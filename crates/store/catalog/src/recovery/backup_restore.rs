@@ -361,6 +361,9 @@ impl Tenant {
             "a timeline of the restore is incomplete"
         );
         self.settings = TenantSettings { is_restoring: false, ..settings };
+        if context.rules_version.meters_usage() {
+            self.extensions.restored_counts = self.copy_counts();
+        }
         if context.rules_version.restarts_ttls_after_restore() {
             self.restart_ttls(context.now);
         }

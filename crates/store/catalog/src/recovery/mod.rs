@@ -85,6 +85,7 @@ impl Tenant {
         for timeline_id in tail.list_copy_ids() {
             self.remove_unread_timelines(timeline_id, context);
         }
+        self.recount_throwaway_bytes();
         dropped_lsns
     }
 

@@ -10,6 +10,7 @@ use pagefork_protocol::{
     backup::{PinId, RestoreSource},
     directory::LiveTenant,
     instances::InstanceSettings,
+    metering::Meters,
     policy::TenantPolicy,
     record::RecordOutcome,
     retention::LeaseId,
@@ -25,6 +26,7 @@ use crate::{
     Effects, PartitionSettings, RulesVersion,
     branches::{name_history::state::NameHistory, names::BranchNames, timelines::Timelines},
     commits::stage::{Stage, StagedCommit},
+    metering::state::{RestoredCounts, StorageMeter},
     placement::segment::Segments,
     quotas::storage_account::StorageAccount,
     retention::state::Retention,
@@ -116,6 +118,10 @@ pagefork_types::define_extensions! {
         9 => pub branch_instance_settings: OrdMap<BranchId, InstanceSettings>,
         /// Each usually ends within one renewal of its owner's node lease.
         12 => pub name_reservations: Vec<crate::branches::pinned::NameReservation>,
+        /// Present since `RulesVersion::PinnedForks`.
+        16 => pub storage_meter: Option<StorageMeter>,
+        17 => pub meters: Meters,
+        18 => pub restored_counts: RestoredCounts,
     }
 }
 
@@ -218,6 +224,9 @@ impl Tenant {
             name_history: NameHistory::default(),
         };
         tenant.retention.restart_time_index(context.now, Lsn::ZERO);
+        if context.rules_version.meters_usage() {
+            tenant.start_storage_meter(context.now);
+        }
         if !tenant.settings.is_restoring {
             tenant.create_main_branch(context);
         }

@@ -7,6 +7,7 @@ mod deleted_branches;
 mod fixture;
 mod forwarded_writes;
 mod idempotency;
+mod metering;
 mod moves;
 mod nested_names;
 mod nested_runs;

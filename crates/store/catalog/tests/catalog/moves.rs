@@ -45,7 +45,11 @@ fn commit_move(source: &mut Fixture, epoch: u64) -> Vec<MoveStep> {
     let chunks = source.catalog.encode_frozen_tenant(tenant_move).unwrap();
     apply_step(source, MoveStep::Commit(tenant_move)).unwrap();
     assert_eq!(source.catalog.get_move_decision(tenant_move), MoveDecision::Committed);
-    let activation = MoveStep::Activate { tenant_move, counters: Default::default() };
+    let activation = MoveStep::Activate {
+        tenant_move,
+        counters: Default::default(),
+        meters: Default::default(),
+    };
     chunks.into_iter().map(MoveStep::StoreChunk).chain([activation]).collect()
 }
 

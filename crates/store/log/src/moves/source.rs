@@ -46,9 +46,11 @@ pub(super) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
 
 impl Partition {
     fn get_volatile_state(&self, tenant_id: TenantId) -> VolatileTenantState {
+        let (counters, meters) = self.accounts.get_counters(tenant_id);
         VolatileTenantState {
             lock_holders: self.locks.list_holders(tenant_id),
-            counters: self.accounts.get_counters(tenant_id),
+            counters,
+            meters,
             reservations: self.accounts.list_reservations(tenant_id),
         }
     }

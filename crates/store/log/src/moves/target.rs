@@ -91,7 +91,7 @@ async fn activate_tenant(
     partition: &Partition,
     context: &NodeContext,
     tenant_move: TenantMove,
-    VolatileTenantState { lock_holders, counters, reservations }: VolatileTenantState,
+    VolatileTenantState { lock_holders, counters, meters, reservations }: VolatileTenantState,
 ) -> Result<()> {
     let copy = partition.machine.0.read().catalog.get_incoming_copy(tenant_move);
     let list_owners = move || {
@@ -113,7 +113,7 @@ async fn activate_tenant(
             }
         }
     }
-    partition.propose_move_step(MoveStep::Activate { tenant_move, counters }).await?;
+    partition.propose_move_step(MoveStep::Activate { tenant_move, counters, meters }).await?;
     // The partition may be in another cell than the source.
     if let Some(leader) = &partition.machine.0.read().leader {
         leader.delivery.request_placement_scan();

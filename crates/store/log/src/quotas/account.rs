@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use pagefork_catalog::Tenant;
-use pagefork_protocol::quota::{PerRate, Quota, QuotaGrant, Rate, UsageCounters, UsageReport};
+use pagefork_protocol::{
+    metering::Meters,
+    quota::{PerRate, Quota, QuotaGrant, Rate, UsageCounters, UsageReport},
+};
 use pagefork_scheduler::TokenBucket;
 use tokio::time::Instant;
 
@@ -39,13 +42,14 @@ pub(super) struct Account {
     clients: Vec<ClientShare>,
     /// Cumulative, and at least the catalog's.
     pub counters: UsageCounters,
+    pub meters: Meters,
     /// The times and counters at the starts of the previous and the current window.
     window_starts: [(Instant, UsageCounters); 2],
     /// As of the last report. It describes a tenant that has moved, whose recent usage stays here.
     pub last_sizes: TenantSizes,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct TenantSizes {
     pub quota: Quota,
     pub branch_count: u64,
@@ -63,16 +67,16 @@ impl TenantSizes {
 }
 
 impl Account {
-    pub fn new(quota: &Quota, tenant: &Tenant, now: Instant) -> Self {
-        let counters = tenant.get_usage().counters;
+    pub fn new(quota: &Quota, (counters, meters): (UsageCounters, Meters), now: Instant) -> Self {
         let create_bucket =
             |rate| TokenBucket::new(quota.get_rate_limit(rate), BURST_DURATION, now);
         Self {
             buckets: PerRate::from_fn(create_bucket),
             clients: Vec::with_capacity(1),
             counters,
+            meters,
             window_starts: [(now, counters); 2],
-            last_sizes: TenantSizes::new(tenant),
+            last_sizes: TenantSizes::default(),
         }
     }
 
@@ -100,6 +104,9 @@ impl Account {
         let is_new = sequence_number > client.sequence_number;
         let usage = if is_new { report.usage } else { UsageCounters::default() };
         self.counters = self.counters.combine_with(&usage, u64::saturating_add);
+        if is_new {
+            self.meters = self.meters.combine_with(&report.meters, u64::saturating_add);
+        }
         (client.demands, client.reported_at) = (client.get_demands(now), now);
         for rate in Rate::ALL {
             let (limit, cost) = (quota.get_rate_limit(rate), usage.used[rate]);

@@ -1,6 +1,6 @@
 //! The table of a partition's quota accounts.
 
-use pagefork_protocol::quota::UsageCounters;
+use pagefork_protocol::{metering::Meters, quota::UsageCounters};
 use pagefork_types::TenantId;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -29,8 +29,12 @@ impl Accounts {
     }
 
     /// Returns zeros for a tenant without an account.
-    pub fn get_counters(&self, tenant_id: TenantId) -> UsageCounters {
-        self.0.lock().get(&tenant_id).map(|account| account.counters).unwrap_or_default()
+    pub fn get_counters(&self, tenant_id: TenantId) -> (UsageCounters, Meters) {
+        self.0
+            .lock()
+            .get(&tenant_id)
+            .map(|account| (account.counters, account.meters))
+            .unwrap_or_default()
     }
 
     /// Returns pairs of a client's ID and its reserved connections.

@@ -11,15 +11,18 @@ mod storage;
 
 use std::{sync::Arc, time::Duration};
 
-use pagefork_catalog::{Command, UsageUpdate};
+use pagefork_catalog::{Catalog, Command, UsageUpdate};
 use pagefork_membership::Cluster;
 use pagefork_protocol::{
     lookup::{GetTenant, SegmentInfo},
+    metering::Meters,
     quota::{
-        ListBusiestTenants, Quota, QuotaGrant, ReportUsage, StorageState, TenantLoad, UsageReport,
+        ListBusiestTenants, Quota, QuotaGrant, ReportUsage, StorageState, TenantLoad,
+        UsageCounters, UsageReport,
     },
     routing::Routed,
     tenant::TenantInfo,
+    usage_totals::{ListUsageTotals, UsageTotals},
 };
 use pagefork_rpc::Router;
 use pagefork_types::{ErrorCode, Result, TenantId};
@@ -41,6 +44,18 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     router.add_route(node.clone(), report_usage);
     router.add_route(node.clone(), list_busiest_tenants);
     router.add_route(node.clone(), get_tenant);
+    router.add_route(node.clone(), list_usage_totals);
+}
+
+/// Also returns those of a purged tenant.
+fn find_durable_counters(
+    catalog: &Catalog,
+    tenant_id: TenantId,
+) -> Option<(UsageCounters, Meters)> {
+    match catalog.get_tenant(tenant_id) {
+        Some(tenant) => Some((tenant.get_usage().counters, tenant.get_meters())),
+        None => catalog.find_purged_usage(tenant_id).map(|it| (it.usage.counters, it.meters)),
+    }
 }
 
 async fn report_usage(node: Arc<LogNode>, request: ReportUsage) -> Result<Vec<Result<QuotaGrant>>> {
@@ -50,6 +65,16 @@ async fn report_usage(node: Arc<LogNode>, request: ReportUsage) -> Result<Vec<Re
     let mut accounts = partition.accounts.0.lock();
     let (state, now) = (partition.machine.0.read(), Instant::now());
     let apply_report = |report: &UsageReport| {
+        let sender = (request.client_id, request.sequence_number);
+        let create_account = |quota| {
+            let counters = find_durable_counters(&state.catalog, report.tenant_id);
+            Box::new(Account::new(&quota, counters.unwrap_or_default(), now))
+        };
+        if state.catalog.find_purged_usage(report.tenant_id).is_some() {
+            let account =
+                accounts.entry(report.tenant_id).or_insert_with(|| create_account(Quota::MAX));
+            account.apply_report(sender, report, Quota::MAX, 0, now);
+        }
         let tenant = state.catalog.require_tenant(report.tenant_id)?;
         let mut quota =
             if node.context.isolation.is_enabled() { *tenant.get_quota() } else { Quota::MAX };
@@ -65,18 +90,11 @@ async fn report_usage(node: Arc<LogNode>, request: ReportUsage) -> Result<Vec<Re
         // for deletions would block `DROP` and `TRUNCATE`.
         let storage_state =
             if is_rationed { StorageState::ReserveExhausted } else { tenant.get_storage_state() };
-        let account = (accounts.entry(report.tenant_id))
-            .or_insert_with(|| Account::new(&quota, tenant, now).into());
+        let account = (accounts.entry(report.tenant_id)).or_insert_with(|| create_account(quota));
         account.last_sizes = TenantSizes::new(tenant);
         let inherited_count =
             partition.accounts.claim_reservation(report.tenant_id, request.client_id);
-        let grant = account.apply_report(
-            (request.client_id, request.sequence_number),
-            report,
-            quota,
-            inherited_count,
-            now,
-        );
+        let grant = account.apply_report(sender, report, quota, inherited_count, now);
         Ok(QuotaGrant { storage_state, has_storage_write_limit: write_limit.is_some(), ..grant })
     };
     Ok(request.reports.iter().map(apply_report).collect())
@@ -97,6 +115,20 @@ async fn get_tenant(
         info.connection_count = account.count_connections(Instant::now());
     }
     Ok((info, segments))
+}
+
+async fn list_usage_totals(
+    node: Arc<LogNode>,
+    request: ListUsageTotals,
+) -> Result<Vec<UsageTotals>> {
+    let partition = node.confirm_partition(request.partition_id).await?;
+    // Storage counts until the catalog's time, which stands still in an idle partition. After a failure, the
+    // next listing has the rest.
+    if request.start == TenantId(0) {
+        let _ = partition.group.propose(Command::AdvanceTime).await;
+    }
+    let catalog = partition.machine.0.read().catalog.clone();
+    Ok(catalog.list_usage_totals(request.start, request.limit as usize))
 }
 
 async fn list_busiest_tenants(
@@ -160,17 +192,22 @@ fn close_windows(partition: &Partition, tenant_ids: &[TenantId]) -> Vec<(TenantI
     for &tenant_id in tenant_ids {
         let Some(account) = accounts.get_mut(&tenant_id) else { continue };
         account.start_window(now);
-        let Some(tenant) = state.catalog.get_tenant(tenant_id) else {
+        let Some((durable_counters, durable_meters)) =
+            find_durable_counters(&state.catalog, tenant_id)
+        else {
             if !account.has_recent_usage() {
                 accounts.remove(&tenant_id);
             }
             continue;
         };
-        let durable_counters = &tenant.get_usage().counters;
-        account.counters = account.counters.combine_with(durable_counters, u64::max);
-        if account.counters != *durable_counters {
+        account.counters = account.counters.combine_with(&durable_counters, u64::max);
+        account.meters = account.meters.combine_with(&durable_meters, u64::max);
+        if account.meters != durable_meters {
+            updates.push((tenant_id, UsageUpdate::Meters(account.meters)));
+        }
+        if account.counters != durable_counters {
             updates.push((tenant_id, UsageUpdate::Counters(account.counters)));
-        } else if account.is_idle(now) {
+        } else if account.meters == durable_meters && account.is_idle(now) {
             accounts.remove(&tenant_id);
         }
     }

@@ -15,8 +15,9 @@ use std::{
     time::Duration,
 };
 
-use pagefork_protocol::quota::{
-    PerRate, Quota, QuotaGrant, Rate, StorageState, UsageCounters, UsageReport,
+use pagefork_protocol::{
+    metering::{BranchMeters, Meters},
+    quota::{PerRate, Quota, QuotaGrant, Rate, StorageState, UsageCounters, UsageReport},
 };
 use pagefork_scheduler::{
     FairSemaphore, Isolation, Permit, PermitRequest, Priority, SemaphoreConfig, Stage,
@@ -69,6 +70,7 @@ struct QuotaState {
     /// When the last admitted work of low priority will have been paid for.
     low_priority_deadlines: PerRate<Instant>,
     unreported_usage: UsageCounters,
+    unreported_meters: Meters,
     /// The limits that were in force when `unreported_usage` began.
     unreported_rate_limits: PerRate<u64>,
     connections: ConnectionCounts,
@@ -114,6 +116,7 @@ impl TenantQuota {
             }),
             low_priority_deadlines: PerRate([now; 4]),
             unreported_usage: UsageCounters::default(),
+            unreported_meters: Meters::default(),
             unreported_rate_limits: rate_limits,
             connections: ConnectionCounts::default(),
             storage_state: StorageState::WithinQuota,
@@ -169,6 +172,18 @@ impl TenantQuota {
         let mut state = self.lock_for_use();
         state.buckets[rate].consume_tokens(cost, Instant::now());
         state.unreported_usage.used[rate] += cost;
+    }
+
+    pub fn add_meters(&self, is_throwaway: bool, values: BranchMeters) {
+        let mut state = self.lock_for_use();
+        let meters = state.unreported_meters.get_mut(is_throwaway);
+        *meters = meters.combine_with(&values, u64::saturating_add);
+    }
+
+    /// Counts bytes that a client receives from a branch.
+    pub fn add_egress(&self, is_throwaway: bool, size_bytes: usize) {
+        self.lock_for_use().unreported_meters.get_mut(is_throwaway).egress_bytes +=
+            size_bytes as u64;
     }
 
     /// Returns this node's share of the rate limit, and whether the tenant is in debt. It serves work
@@ -314,6 +329,7 @@ impl TenantQuota {
         UsageReport {
             tenant_id: self.0.tenant_id,
             usage: std::mem::take(&mut state.unreported_usage),
+            meters: std::mem::take(&mut state.unreported_meters),
             rate_limits: std::mem::replace(&mut state.unreported_rate_limits, rate_limits),
             open_connection_count: state.connections.open_count,
             requested_connection_count: state.connections.take_peak_count(),
@@ -325,6 +341,8 @@ impl TenantQuota {
         let mut state = self.lock_for_use();
         state.unreported_usage =
             state.unreported_usage.combine_with(&report.usage, u64::saturating_add);
+        state.unreported_meters =
+            state.unreported_meters.combine_with(&report.meters, u64::saturating_add);
     }
 
     /// `grant` is `None` if the report failed, or the tenant does not exist.

@@ -263,3 +263,37 @@ fn free_collected_history_below_half_of_the_storage_quota() {
         tenant.write_pages(256..1792, 1).await.unwrap();
     });
 }
+
+#[test]
+fn bill_no_collected_history_of_an_idle_tenant() {
+    run_simulation(0, async |simulation| {
+        let mut fixture = Fixture::start(&simulation, "max_storage_bytes", 1 << 40).await;
+        let (tenant_id, principal) = (fixture.tenant_id, Principal::Admin);
+        let update = TenantSettingsUpdate { retention_seconds: Some(120), ..Default::default() };
+        let tenant = &mut fixture.tenant;
+        tenant.page_count = 256;
+        tenant
+            .client
+            .append_record(tenant_id, principal, Record::UpdateTenant(update), None)
+            .await
+            .unwrap();
+        for version in 1..=4 {
+            tenant.write_pages(0..256, version).await.unwrap();
+        }
+        let fetch_storage_bytes = async || {
+            let request = GetTenant { tenant_id, principal };
+            fixture.cluster.cluster.query_tenant(&request).await.unwrap().0.storage_bytes
+        };
+        time::sleep(60 * SECOND).await;
+        let initial_bytes = fetch_storage_bytes().await;
+        let (mut final_bytes, deadline) = (initial_bytes, Instant::now() + 1200 * SECOND);
+        while final_bytes >= initial_bytes / 2 && Instant::now() < deadline {
+            time::sleep(10 * SECOND).await;
+            final_bytes = fetch_storage_bytes().await;
+        }
+        assert!(
+            final_bytes < initial_bytes / 2,
+            "initial_bytes={initial_bytes}, final_bytes={final_bytes}"
+        );
+    });
+}

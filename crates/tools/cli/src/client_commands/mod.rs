@@ -31,6 +31,7 @@ mod temporary_branch;
 mod tenant;
 mod token;
 mod transfer;
+mod usage_export;
 
 use std::{env, fs, io, path::PathBuf, process::ExitCode};
 
@@ -48,6 +49,7 @@ use self::{
     tenant::TenantCommand,
     token::TokenCommand,
     transfer::{ExportCommand, ImportCommand},
+    usage_export::UsageCommand,
 };
 
 /// What a shell reports for a process that SIGPIPE ended.
@@ -100,6 +102,14 @@ pub enum ClientCommand {
     Backup {
         #[command(subcommand)]
         command: backup::BackupCommand,
+        #[command(flatten)]
+        options: ClientOptions,
+    },
+    /// Export every tenant's usage, for billing.
+    #[command(after_help = usage_export::EXAMPLES)]
+    Usage {
+        #[command(subcommand)]
+        command: UsageCommand,
         #[command(flatten)]
         options: ClientOptions,
     },
@@ -251,6 +261,9 @@ impl ClientCommand {
                 options.run_command(async |client, output| command.run(client, output).await).await
             }
             Self::Backup { command, options } => command.run(options).await,
+            Self::Usage { command, options } => {
+                options.run_command(async |client, output| command.run(client, output).await).await
+            }
             Self::Audit { command, options } => {
                 options.run_command(async |client, output| command.run(client, output).await).await
             }
