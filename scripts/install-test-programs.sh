@@ -23,4 +23,8 @@ if [[ ! -x /opt/seaweedfs/bin/weed ]]; then
   micromamba create -y -q -p /opt/seaweedfs -c conda-forge seaweedfs
 fi
 
+# It has the schemas of Kubernetes in its package.
+python3 -m venv /opt/kubernetes-validate
+/opt/kubernetes-validate/bin/pip install --quiet kubernetes-validate==1.37.0
+
 tests/known_issues/install.sh

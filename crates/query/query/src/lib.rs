@@ -47,7 +47,7 @@ use crate::{
         SQLITE_PARTS,
     },
     node_load::NodeLoadSource,
-    readiness::Readiness,
+    readiness::{Readiness, ReadinessCheck},
     rest::{AuditQueue, DiffRunner, RestState},
     server::{HttpMetrics, HttpServer},
     shutdown::ShutdownState,
@@ -158,6 +158,7 @@ pub async fn start_query_node(
     let engine = SqliteEngine::new(client.clone(), engine_config)?;
     let readiness =
         Arc::new(Readiness::start(cluster.clone(), address.clone(), shutdown.stopping.clone()));
+    let readiness_check = ReadinessCheck(readiness.clone(), client.clone());
     let load_source = NodeLoadSource {
         postgres: postgres.clone(),
         readiness: readiness.clone(),
@@ -241,7 +242,7 @@ pub async fn start_query_node(
         .merge(postgres_tunnel::create_router(postgres_routes.clone()))
         .merge(postgres_http::create_router(postgres_routes));
     tokio::spawn(server.serve_http(http_listener, tls_acceptor, routes, shutdown.clone()));
-    Ok(QueryNode { cluster, client, shutdown, postgres })
+    Ok(QueryNode { cluster, client, shutdown, postgres, readiness: readiness_check })
 }
 
 /// Returns `url` without a trailing slash.

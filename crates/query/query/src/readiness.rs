@@ -4,7 +4,7 @@
 //! rebuilt. An outage of a log partition or of storage affects many query nodes alike, and must not make a load
 //! balancer remove them all.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use futures_util::future::try_join_all;
 use pagefork_membership::{Cluster, list_cell_partitions};
@@ -22,6 +22,16 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(20);
 /// A probe retries with a delay, so the node can serve somewhat before it knows. A check waits this
 /// long for it instead of reporting a failure that is out of date.
 const PROBE_WAIT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Gives the result of the node's `/healthz`.
+#[derive(Clone)]
+pub struct ReadinessCheck(pub(crate) Arc<Readiness>, pub(crate) Client);
+
+impl ReadinessCheck {
+    pub async fn check_is_ready(self) -> Result<()> {
+        self.0.check_is_ready(&self.1).await
+    }
+}
 
 pub(crate) struct Readiness {
     probe_result: watch::Receiver<Result<()>>,

@@ -11,6 +11,8 @@ use pagefork_store_client::Client;
 use tokio::time;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
+use crate::readiness::ReadinessCheck;
+
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A busy node admits all work for this long, while its clients move to other nodes.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -35,6 +37,7 @@ pub struct QueryNode {
     pub(crate) client: Client,
     pub(crate) shutdown: ShutdownState,
     pub(crate) postgres: PostgresService,
+    pub readiness: ReadinessCheck,
 }
 
 impl QueryNode {

@@ -3,6 +3,7 @@
 mod client_commands;
 mod cluster_command;
 mod diff_job;
+mod health_server;
 mod help;
 mod local_client;
 mod memory;

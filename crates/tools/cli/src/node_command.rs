@@ -1,13 +1,13 @@
 //! `pagefork node`: runs one node over the operating system, with TLS between nodes.
 
-use std::{mem::ManuallyDrop, net::SocketAddr, num::NonZeroUsize, pin::Pin};
+use std::{mem::ManuallyDrop, net::SocketAddr, num::NonZeroUsize, pin::Pin, sync::Arc};
 
 use anyhow::Result;
 use pagefork_launcher::{
     DirectoryLock, create_node_network, read_join_secret, replace_corrupt_inodes,
 };
 use pagefork_log::start_log_node;
-use pagefork_membership::Cluster;
+use pagefork_membership::{Cluster, check_node_readiness};
 use pagefork_node::{get_role_name, start_controller_node, start_node};
 use pagefork_platform::{Environment, TcpNetwork, ThreadClass, start_latency_runtimes};
 use pagefork_protocol::cluster::NodeRole;
@@ -15,7 +15,12 @@ use pagefork_query::{QueryConfig, start_query_node};
 use pagefork_storage::start_storage_node;
 use tokio::sync::oneshot;
 
-use crate::{memory, node_options::NodeOptions, process};
+use crate::{
+    health_server::{HealthState, start_health_server},
+    memory,
+    node_options::NodeOptions,
+    process,
+};
 
 type StopTask = Pin<Box<dyn Future<Output = ()> + Send>>;
 
@@ -33,8 +38,11 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
     }
     let stop_signal = process::listen_for_stop_signal()?;
     let (stop_task_sender, mut stop_task_receiver) = oneshot::channel::<StopTask>();
+    let health = Arc::new(HealthState::default());
+    let stopping = health.stopping.clone();
     tokio::spawn(async move {
         stop_signal.await;
+        stopping.cancel();
         if let (Ok(stop_task), Ok(second_signal)) =
             (stop_task_receiver.try_recv(), process::listen_for_stop_signal())
         {
@@ -51,6 +59,9 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
     let mut config = options.create_node_config(&join_secret)?;
     let mut controller_config = options.create_controller_config()?;
     let _lock = DirectoryLock::lock_directory(&config.data_directory).await?;
+    if let Some(address) = &options.health_listen {
+        start_health_server(address, health.clone()).await?;
+    }
     replace_corrupt_inodes(&config.data_directory)?;
     let network = create_node_network(&options.secret_file, &join_secret)?;
     // The runtime serves until the process exits.
@@ -71,6 +82,13 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
             std::process::exit(1)
         });
     };
+    let report_readiness = |cluster: Cluster| {
+        let address = address.clone();
+        health.set_readiness_check(move || {
+            let (cluster, address) = (cluster.clone(), address.clone());
+            async move { check_node_readiness(&cluster, &address).await }
+        });
+    };
     match options.role {
         NodeRole::Controller => {
             controller_config.adjust_replication =
@@ -81,24 +99,31 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
             controller_config.raft_runtime = Some(raft_runtime.handle().clone());
             let cluster =
                 start_controller_node(environment, listener, config, controller_config).await?;
-            exit_on_unsupported_version(cluster);
+            exit_on_unsupported_version(cluster.clone());
+            report_readiness(cluster);
         }
         NodeRole::Log => {
             config.memory_budget_bytes = memory::limit_resident_memory(config.memory_budget_bytes);
             let log_config = options.create_log_config(&join_secret)?;
             let log_node = start_node(environment, listener, config, async |context, router| {
                 exit_on_unsupported_version(context.cluster.clone());
-                start_log_node(context, log_config, router).await
+                let cluster = context.cluster.clone();
+                Ok((start_log_node(context, log_config, router).await?, cluster))
             });
-            let _ = stop_task_sender.send(Box::pin(log_node.await?.transfer_leadership()));
+            let (log_node, cluster) = log_node.await?;
+            report_readiness(cluster);
+            let _ = stop_task_sender.send(Box::pin(log_node.transfer_leadership()));
         }
         NodeRole::Storage => {
             config.memory_budget_bytes = memory::limit_resident_memory(config.memory_budget_bytes);
-            start_node(environment, listener, config, async |context, router| {
-                exit_on_unsupported_version(context.cluster.clone());
-                start_storage_node(context, options.create_storage_config(), router).await
-            })
-            .await?;
+            let storage_node =
+                start_node(environment, listener, config, async |context, router| {
+                    let cluster = context.cluster.clone();
+                    exit_on_unsupported_version(cluster.clone());
+                    start_storage_node(context, options.create_storage_config(), router).await?;
+                    Ok(cluster)
+                });
+            report_readiness(storage_node.await?);
         }
         NodeRole::Query => {
             let certificate = options.tls.open_certificate()?;
@@ -125,7 +150,10 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
                 exit_on_unsupported_version(context.cluster.clone());
                 start_query_node(context, query_config, router).await
             });
-            let _ = stop_task_sender.send(Box::pin(query_node.await?.finish_requests()));
+            let query_node = query_node.await?;
+            let readiness = query_node.readiness.clone();
+            health.set_readiness_check(move || readiness.clone().check_is_ready());
+            let _ = stop_task_sender.send(Box::pin(query_node.finish_requests()));
         }
     }
     tracing::info!(role, address, "serving");

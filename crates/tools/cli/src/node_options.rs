@@ -57,6 +57,9 @@ pub struct NodeOptions {
     /// Nodes that can fail together, such as a rack or zone, share a name [default: the host name]
     #[arg(long, value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
     failure_domain: Option<String>,
+    /// Serve GET /livez and GET /healthz on this address, without TLS or a token.
+    #[arg(long, value_name = "HOST:PORT")]
+    pub health_listen: Option<String>,
     /// The threads that serve requests [default: one per core; 1 for a controller]
     #[arg(long, value_name = "N")]
     worker_threads: Option<NonZeroUsize>,
