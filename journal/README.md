@@ -67,6 +67,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Group commit](decisions/group-commit.md)
 - [Home nodes](decisions/home-nodes.md)
 - [Placement by delay](decisions/placement-by-delay.md)
+- [Page writes in a tenant's events](decisions/writes-in-events.md)
 - [The query node's page cache](decisions/page-cache.md)
 - [The page file system and its mount](decisions/page-file-system.md)
 - [Which panics end a query node](decisions/panics.md)

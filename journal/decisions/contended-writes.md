@@ -51,6 +51,9 @@ At 30bac6a3, three runs of the same command with `--warm-up 4`, 16 nodes and 256
 | 10% | 2,350 (244) | **1,570** (848) |
 | 5% | 5,794 (85) | 2,128 (536) |
 
+A later release build without LTO had eight cores to itself, with `--warm-up 3`. In three runs it committed 6,026, 5,650 and 5,360 a second over HTTP (p99 76 to 101 ms),
+and 4,509, 4,663 and 5,199 over WebSockets (p99 189 to 321 ms). The host withheld 3 s from the whole machine in two minutes.
+
 Without a delay, `--query-nodes 8 --clients 1,64 --duration 2`, alternating with 427a936c. The stolen time varied so much that only the ratios within a run are comparable.
 
 | | 427a936c | 30bac6a3 |
@@ -94,4 +97,4 @@ So they reach about one node's rate, which is one transaction for each four roun
   That is the likely cause of the slow phases above, whose p99 is many times their median, but it was not confirmed. Prefer the last writer, and let the queued writes prefetch their pages.
 - Any other node's commit makes the committer take the lock before each group for a second, which adds a round trip to each.
 - A batch that starts with a deferred `BEGIN` and a query gets the lock at once only on a committer. On its own node it can still fail with `SQLITE_BUSY`, and it never starts an election.
-- Nothing here has run on separate machines, or as a release build.
+- The hot branch has not run on separate machines.

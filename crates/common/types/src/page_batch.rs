@@ -111,6 +111,11 @@ impl PageBatch {
         &self.0
     }
 
+    /// Unlike a clone, the result does not keep the message that contained the batch in memory.
+    pub fn create_copy(&self) -> Self {
+        Self(Bytes::copy_from_slice(&self.0))
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

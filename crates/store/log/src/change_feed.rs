@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, ops::RangeInclusive};
 
 use pagefork_protocol::lookup::TimelineEvent;
-use pagefork_types::{Lsn, TenantId};
+use pagefork_types::{Lsn, PageBatch, TenantId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
@@ -13,6 +13,8 @@ const MIN_TENANT_EVENT_COUNT: usize = 16;
 const MAX_RESPONSE_EVENT_COUNT: usize = 4096;
 /// Each concurrent request of a query node that is behind gets its own copy of the events.
 const MAX_RESPONSE_PAGE_LIST_BYTES: usize = 256 * 1024;
+/// The older events of a response lose their page writes beyond this.
+const MAX_RESPONSE_WRITE_BYTES: usize = 64 * 1024;
 /// All cursors are dropped at this count, which only repeats events.
 const MAX_CURSOR_COUNT: usize = 50_000;
 
@@ -32,6 +34,11 @@ impl EventFilter {
     /// Returns the filter for the response to a record.
     pub fn from_commit_lsns(lsns: Option<(Lsn, Lsn)>) -> Self {
         lsns.map_or(Self::All, |(first_lsn, last_lsn)| Self::Commits { first_lsn, last_lsn })
+    }
+
+    /// The sender of a commit has its pages.
+    pub fn get_max_write_bytes(self) -> usize {
+        if matches!(self, Self::Commits { .. }) { 0 } else { MAX_RESPONSE_WRITE_BYTES }
     }
 }
 
@@ -56,7 +63,10 @@ fn compute_page_list_bytes(event: &TimelineEvent) -> usize {
 
 impl ChangeFeed {
     pub fn add_event(&mut self, tenant_id: TenantId, lsn: Lsn, event: TimelineEvent) {
-        let size_bytes = size_of::<(Lsn, TimelineEvent)>() + compute_page_list_bytes(&event);
+        let mut size_bytes = size_of::<(Lsn, TimelineEvent)>() + compute_page_list_bytes(&event);
+        if let TimelineEvent::Committed { writes, .. } = &event {
+            size_bytes += writes.as_bytes().len();
+        }
         let events = self.tenant_events.entry(tenant_id).or_default();
         events.push_back((lsn, event));
         self.arrivals.push_back((tenant_id, size_bytes));
@@ -99,6 +109,7 @@ impl ChangeFeed {
         &self,
         tenant_id: TenantId,
         lsns: RangeInclusive<Lsn>,
+        max_write_bytes: usize,
     ) -> Vec<TimelineEvent> {
         let events = (!lsns.is_empty()).then(|| self.tenant_events.get(&tenant_id)).flatten();
         let Some(events) = events else { return Vec::new() };
@@ -113,7 +124,18 @@ impl ChangeFeed {
                 lsn >= lsns.start() && page_list_bytes <= MAX_RESPONSE_PAGE_LIST_BYTES
             })
             .count();
-        events.range(end - event_count..end).map(|(_, event)| event.clone()).collect()
+        let mut events =
+            Vec::from_iter(events.range(end - event_count..end).map(|(_, event)| event.clone()));
+        let mut write_bytes = 0;
+        for event in events.iter_mut().rev() {
+            if let TimelineEvent::Committed { writes, .. } = event {
+                write_bytes += writes.as_bytes().len();
+                if write_bytes > max_write_bytes {
+                    *writes = PageBatch::default();
+                }
+            }
+        }
+        events
     }
 }
 
@@ -131,11 +153,16 @@ mod tests {
             lsn: Lsn(lsn),
             pages: (0..1000).map(|index| index * 60).collect(),
             ranges: Vec::new(),
+            writes: PageBatch::from_bytes(vec![0; 1000].into()),
         };
         let mut feed = ChangeFeed::default();
         (1..=4000).for_each(|lsn| feed.add_event(TenantId(1), Lsn(lsn), create_event(lsn)));
-        let events = feed.list_events(TenantId(1), Lsn(1)..=Lsn(4000));
-        assert!(codec::encode(&events).len() < 256 * 1024, "event_count={}", events.len());
+        let events = feed.list_events(TenantId(1), Lsn(1)..=Lsn(4000), MAX_RESPONSE_WRITE_BYTES);
+        assert!(
+            codec::encode(&events).len() < 256 * 1024 + MAX_RESPONSE_WRITE_BYTES,
+            "event_count={}",
+            events.len()
+        );
         assert!(events.ends_with(&Vec::from_iter((3950..=4000).map(create_event))));
     }
 }

@@ -144,7 +144,8 @@ impl PartitionState {
                     get_lsns_after(known_lsn.max(sent_lsn))
                 }
             };
-            update.events = change_feed.list_events(tenant_id, event_lsns);
+            update.events =
+                change_feed.list_events(tenant_id, event_lsns, event_filter.get_max_write_bytes());
         }
         Some(update)
     }

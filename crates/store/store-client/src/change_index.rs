@@ -189,7 +189,7 @@ impl ChangeIndex {
                     }),
                 )
             }
-            TimelineEvent::Committed { timeline_id, base_lsn, lsn, pages, ranges } => {
+            TimelineEvent::Committed { timeline_id, base_lsn, lsn, pages, ranges, .. } => {
                 if self.timelines.get(&timeline_id).is_some_and(|changes| changes.end_lsn >= lsn) {
                     return;
                 }
@@ -336,11 +336,22 @@ impl ChangeIndex {
     pub fn resolve_position(
         &self,
         timeline: &TimelineLink,
-        mut lsn: Lsn,
+        lsn: Lsn,
         page_number: PageNumber,
     ) -> Resolution {
-        let mut timeline_id =
+        let timeline_id =
             timeline.parent_id.filter(|_| lsn == timeline.fork_lsn).unwrap_or(timeline.id);
+        self.find_oldest_position(PagePosition { timeline_id, lsn, page_number })
+    }
+
+    /// Resolves the version that the commit at `position` has replaced.
+    pub fn find_previous_position(&self, position: PagePosition) -> PagePosition {
+        self.find_oldest_position(PagePosition { lsn: Lsn(position.lsn.0 - 1), ..position })
+            .position
+    }
+
+    fn find_oldest_position(&self, position: PagePosition) -> Resolution {
+        let PagePosition { mut timeline_id, mut lsn, page_number } = position;
         let (mut needs_written_pages, mut tries_shortcut) = (false, true);
         for _ in 0..MAX_ANCESTOR_VISITS {
             let changes = self.timelines.get(&timeline_id);
@@ -436,6 +447,7 @@ mod tests {
                     lsn,
                     pages,
                     ranges: vec![],
+                    writes: Default::default(),
                 },
                 |_| (),
             );
@@ -479,7 +491,7 @@ mod tests {
                         _ if is_large => (Default::default(), Vec::from_iter(Some(0..PAGE_COUNT as u32))),
                         _ => (range.clone().collect(), vec![]),
                     };
-                    events.push(TimelineEvent::Committed { timeline_id: timeline.link.id, base_lsn, lsn, pages, ranges });
+                    events.push(TimelineEvent::Committed { timeline_id: timeline.link.id, base_lsn, lsn, pages, ranges, writes: Default::default() });
                     if is_large {
                         index.apply_event(events.last().unwrap().clone(), |_| ());
                         index.narrow_last_commit(timeline.link.id, lsn, &[range]);

@@ -25,6 +25,7 @@ mod stage_writer;
 mod storage_monitor;
 mod storage_reader;
 mod tenant_view;
+mod write_cache;
 
 pub use batch_timing::BatchPacing;
 pub use client::lock::{BranchLock, forwarding::ForwardingOutcome};

@@ -3,12 +3,14 @@
 use bytes::Bytes;
 use pagefork_protocol::tenant::Engine;
 use pagefork_scheduler::TenantCache;
-use pagefork_types::{TenantId, compress_page, decompress_page};
+use pagefork_types::{PageBatch, TenantId, compress_page, decompress_page};
 
 use crate::change_index::PagePosition;
 
 /// The key, the cache's own entry and the buffer's reference count.
-const ENTRY_OVERHEAD_BYTES: u32 = 192;
+pub(crate) const ENTRY_OVERHEAD_BYTES: u32 = 192;
+/// One part in this many of the capacity is for page writes.
+const WRITE_CAPACITY_DIVISOR: u64 = 32;
 
 pub(crate) type PageKey = (TenantId, PagePosition);
 
@@ -49,15 +51,23 @@ impl CachedPage {
     }
 }
 
-pub(crate) struct PageCache(TenantCache<PagePosition, CachedPage>);
+pub(crate) struct PageCache {
+    pages: TenantCache<PagePosition, CachedPage>,
+    /// Each value has one write.
+    pub writes: TenantCache<PagePosition, PageBatch>,
+}
 
 pub(crate) fn create_page_cache(capacity_bytes: u64) -> PageCache {
-    PageCache(TenantCache::new(capacity_bytes))
+    let write_bytes = capacity_bytes / WRITE_CAPACITY_DIVISOR;
+    PageCache {
+        pages: TenantCache::new(capacity_bytes - write_bytes),
+        writes: TenantCache::new(write_bytes),
+    }
 }
 
 impl PageCache {
     pub fn get_entry(&self, key: &PageKey) -> Option<CachedPage> {
-        self.0.get(key)
+        self.pages.get(key)
     }
 
     pub fn get(&self, key: &PageKey) -> Option<Bytes> {
@@ -66,19 +76,21 @@ impl PageCache {
 
     pub fn insert(&self, key: PageKey, page: CachedPage) {
         let size_bytes = page.content.len() as u32 + ENTRY_OVERHEAD_BYTES;
-        self.0.insert(key, page, size_bytes);
+        self.pages.insert(key, page, size_bytes);
     }
 
     pub fn set_capacity(&self, capacity_bytes: u64) {
-        self.0.set_capacity(capacity_bytes);
+        let write_bytes = capacity_bytes / WRITE_CAPACITY_DIVISOR;
+        self.pages.set_capacity(capacity_bytes - write_bytes);
+        self.writes.set_capacity(write_bytes);
     }
 
     pub fn estimate_free_bytes(&self) -> u64 {
-        self.0.estimate_free_bytes()
+        self.pages.estimate_free_bytes()
     }
 
     pub fn remove(&self, key: &PageKey) {
-        self.0.remove(key);
+        self.pages.remove(key);
     }
 }
 

@@ -105,8 +105,16 @@ impl TenantViews {
         update: TenantUpdate,
         cache: &PageCache,
     ) {
-        if update.last_lsn <= view.read().known_lsn {
+        let known_lsn = view.read().known_lsn;
+        if update.last_lsn <= known_lsn {
             return;
+        }
+        for event in &update.events {
+            if let TimelineEvent::Committed { timeline_id, lsn, writes, .. } = event
+                && *lsn > known_lsn
+            {
+                cache.add_writes(tenant_id, *timeline_id, *lsn, writes);
+            }
         }
         let mut evicted_pages = Vec::new();
         self.modify_view(view, |view| {
@@ -200,6 +208,7 @@ mod tests {
                 lsn,
                 pages: Default::default(),
                 ranges: Vec::new(),
+                writes: Default::default(),
             }],
         };
         views.apply_commit_update(&view, create_update(Lsn(9), TimelineId(1)));

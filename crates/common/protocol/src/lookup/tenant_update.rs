@@ -1,6 +1,6 @@
 //! The changes of a tenant that responses to lookups and appends carry.
 
-use pagefork_types::{Lsn, NodeId, PageNumber, PageRange, SegmentIndex, TimelineId};
+use pagefork_types::{Lsn, NodeId, PageBatch, PageNumber, PageRange, SegmentIndex, TimelineId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -38,6 +38,9 @@ pub enum TimelineEvent {
         lsn: Lsn,
         pages: SmallVec<[PageNumber; 6]>,
         ranges: Vec<PageRange>,
+        /// The page writes of a small commit to a timeline that has children, or else empty. Its next forks can then
+        /// derive the new pages from cached ones, on any node.
+        writes: PageBatch,
     },
     /// No branch can read the timeline any more, directly or as an ancestor.
     Removed(TimelineId),

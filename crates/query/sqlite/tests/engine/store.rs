@@ -145,8 +145,17 @@ impl StoreState {
         }
         self.versions.insert(lsn, Version { attributes, ..version });
         let pages = page_numbers.into();
-        self.events
-            .push((lsn, TimelineEvent::Committed { timeline_id, base_lsn, lsn, pages, ranges }));
+        self.events.push((
+            lsn,
+            TimelineEvent::Committed {
+                timeline_id,
+                base_lsn,
+                lsn,
+                pages,
+                ranges,
+                writes: Default::default(),
+            },
+        ));
         self.commit_count += 1;
         Ok(lsn)
     }

@@ -21,6 +21,8 @@ use smallvec::SmallVec;
 use crate::{Tenant, commits::stage::StagedCommit, tenant::ApplyContext};
 
 const MAX_DISCARD_COUNT: usize = 4096;
+/// The event of a larger commit has no page writes. Every query node that reads the tenant receives them.
+const MAX_EVENT_WRITE_BYTES: usize = 1024;
 
 #[derive(Default)]
 struct SegmentPart {
@@ -50,6 +52,7 @@ impl Tenant {
         let timeline = self.find_writable_timeline(principal, timeline_id)?;
         let (link, head_lsn, base_attributes) =
             (timeline.link, timeline.get_head_lsn(), timeline.get_head_attributes());
+        let has_children = timeline.child_count > 0;
         ensure!(
             base_lsn == head_lsn,
             HeadMoved,
@@ -159,8 +162,17 @@ impl Tenant {
         if self.get_throwaway_bytes(timeline_id) > 0 {
             self.change_throwaway_bytes(u64::saturating_add, written_bytes + staged_bytes);
         }
-        let event =
-            TimelineEvent::Committed { timeline_id, base_lsn, lsn, pages: page_numbers, ranges };
+        let is_small = ranges.is_empty() && pages.as_bytes().len() <= MAX_EVENT_WRITE_BYTES;
+        let writes =
+            if has_children && is_small { pages.create_copy() } else { PageBatch::default() };
+        let event = TimelineEvent::Committed {
+            timeline_id,
+            base_lsn,
+            lsn,
+            pages: page_numbers,
+            ranges,
+            writes,
+        };
         context.effects.events.push((self.id, lsn, event));
         Ok(RecordOutcome::Committed(lsn))
     }

@@ -278,10 +278,10 @@ impl Client {
         if let Some(update) = response.update {
             self.0.views.apply_update(tenant_id, view, update, &self.0.cache);
         }
-        if let Ok(head) = &response.snapshot
-            && !response.recent_writes.is_empty()
-        {
-            self.cache_recent_writes(tenant_id, view, head, &response.recent_writes);
+        if let Ok(head) = &response.snapshot {
+            for (lsn, writes) in &response.recent_writes {
+                self.0.cache.add_writes(tenant_id, head.timeline.id, *lsn, writes);
+            }
         }
         response.snapshot
     }

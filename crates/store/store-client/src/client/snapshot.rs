@@ -346,7 +346,14 @@ impl Snapshot {
         }
         let resolution =
             view.read().changes.resolve_position(&info.timeline, info.lsn, page_number);
-        client.0.cache.get_entry(&(*tenant_id, resolution.position)).ok_or(resolution)
+        let (cache, key) = (&client.0.cache, (*tenant_id, resolution.position));
+        let derive_entry = || {
+            let page = cache.derive_page(key, &view.read().changes, info.layout)?;
+            let entry = CachedPage::new(info.engine, &page, None);
+            cache.insert(key, entry.clone());
+            Some(entry)
+        };
+        cache.get_entry(&key).or_else(derive_entry).ok_or(resolution)
     }
 
     /// Learns which pages the timelines wrote at which the resolution of `page_number` stops. A request outlasts

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use pagefork_protocol::tenant::Position;
+use bytes::Bytes;
+use pagefork_protocol::tenant::{Position, Principal};
 use pagefork_simulated_platform::run_simulation;
-use pagefork_store_client::BranchAddress;
+use pagefork_store_client::{BranchAddress, CommitBuilder};
 use tokio::time;
 
 use crate::{
@@ -75,4 +76,48 @@ async fn flush_tenant_events(tenant: &TestTenant) {
     for index in 0..4096 {
         tenant.fork_branch(&format!("other-{index}")).await.unwrap();
     }
+}
+
+/// Changes a few bytes of page 0 of `main`, and returns the page.
+async fn commit_small_change(tenant: &TestTenant, version: u8) -> Bytes {
+    let base = tenant.open_head().await.unwrap();
+    let (mut page, attributes) =
+        (base.read_page(0).await.unwrap().to_vec(), base.get_info().attributes);
+    page[8 * usize::from(version)..][..8].fill(version);
+    let mut commit = CommitBuilder::new(base, Principal::Admin, Vec::new());
+    commit.write_page(0, page.clone().into()).await.unwrap();
+    commit.commit(attributes, None).await.unwrap();
+    page.into()
+}
+
+#[test]
+fn derive_the_pages_of_a_parent_that_another_node_has_changed() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let mut writer = TestTenant::create(&cluster, 1).await;
+        writer.write_pages(0..1, 0).await.unwrap();
+        writer.fork_branch("first").await.unwrap();
+        let reader = create_client(&cluster.query_host, cluster.cluster.clone());
+        let main_address = writer.get_main_address();
+        let open_head = async |name: &str| {
+            let address = BranchAddress { name: name.to_owned(), ..main_address.clone() };
+            reader.open_snapshot(&address, Position::Head).await.unwrap()
+        };
+        commit_small_change(&writer, 1).await;
+        assert!(open_head("main").await.get_cached_page(0).is_none(), "no version is cached");
+        open_head("first").await.read_page(0).await.unwrap();
+
+        let forked_page = commit_small_change(&writer, 2).await;
+        writer.fork_branch("second").await.unwrap();
+        let head_page = commit_small_change(&writer, 3).await;
+        assert!(open_head("main").await.get_cached_page(0) == Some(head_page));
+        assert!(open_head("second").await.get_cached_page(0) == Some(forked_page));
+
+        // The event of this commit has no writes, so the next delta has no base.
+        writer.write_pages(0..1, 1).await.unwrap();
+        let head_page = commit_small_change(&writer, 4).await;
+        let head = open_head("main").await;
+        assert!(head.get_cached_page(0).is_none(), "a delta was applied to an older version");
+        assert!(head.read_page(0).await.unwrap() == head_page);
+    });
 }

@@ -1,7 +1,6 @@
 mod commit_chain;
 mod committer;
 pub(crate) mod forwarding;
-mod recent_writes;
 mod route;
 pub(crate) mod write_queue;
 
