@@ -13,6 +13,7 @@ mod network;
 mod os_async_reader;
 mod os_file;
 mod os_file_system;
+mod prefetch;
 mod tcp_connection;
 mod thread_class;
 
@@ -24,6 +25,7 @@ pub use metadata_file::MetadataFormat;
 pub use network::{Listener, Network, Stream, TcpNetwork};
 pub use os_file_system::OsFileSystem;
 use pagefork_types::Timestamp;
+pub use prefetch::{PrefetchedFuture, prefetch_for_read, prefetch_for_write};
 pub use thread_class::ThreadClass;
 use tokio::{runtime::Handle, task::JoinHandle};
 use tokio_util::task::AbortOnDropHandle;

@@ -22,6 +22,7 @@ use pagefork_auth::{Actor, Authenticator, parse_bearer_token};
 use pagefork_hrana::{
     ConnectionOwner, ConnectionSlot, ConnectionTable, HranaService, TokenContext,
 };
+use pagefork_platform::PrefetchedFuture;
 use pagefork_postgres::PostgresService;
 use prometheus_client::{
     metrics::{counter::Counter, family::Family, gauge::Gauge},
@@ -310,7 +311,7 @@ async fn serve_connection(
         .with_upgrades();
     let result = tokio::select! {
         biased;
-        result = &mut connection => result,
+        result = PrefetchedFuture(std::pin::Pin::new(&mut connection)) => result,
         // SAFETY: `connection` owns the descriptor until it completes.
         () = wait_for_disconnect(unsafe { BorrowedFd::borrow_raw(descriptor) }) => return Ok(()),
         _ = close_receiver => {

@@ -9,6 +9,8 @@ use std::{
     ptr::{self, NonNull},
 };
 
+use pagefork_platform::prefetch_for_write;
+
 use crate::{SqlResult, memory::MemoryAccount};
 
 const MAX_BLOCK_BYTES: usize = 1024;
@@ -17,6 +19,7 @@ pub(crate) const CLASS_STEP_BYTES: usize = 16;
 const CHUNK_BYTES: usize = 16 << 10;
 /// Bounds what one large statement leaves charged to its connection.
 const MAX_CHUNK_COUNT: usize = 128;
+const PREFETCHED_BYTES: usize = 4 << 10;
 
 type Chunk = [MaybeUninit<u64>; CHUNK_BYTES / size_of::<u64>()];
 
@@ -26,6 +29,7 @@ pub(crate) struct Arena {
     /// The unused end of the last chunk.
     next_block: Cell<*mut u8>,
     remaining_bytes: Cell<usize>,
+    first_chunk: Cell<*const Chunk>,
     chunks: RefCell<Vec<NonNull<Chunk>>>,
 }
 
@@ -44,8 +48,14 @@ impl Arena {
             free_lists: [const { Cell::new(ptr::null_mut()) }; _],
             next_block: Cell::new(ptr::null_mut()),
             remaining_bytes: Cell::new(0),
+            first_chunk: Cell::new(ptr::null()),
             chunks: RefCell::default(),
         }
+    }
+
+    /// Prefetches the oldest blocks, which hold the connection's handle, B-tree and pager.
+    pub fn prefetch_first_blocks(&self) {
+        prefetch_for_write(self.first_chunk.get(), PREFETCHED_BYTES);
     }
 
     pub fn has_room(&self, size_bytes: usize) -> bool {
@@ -63,16 +73,21 @@ impl Arena {
         if !block.is_null() {
             // SAFETY: `free_block` wrote the link.
             free_list.set(unsafe { block.cast::<*mut u8>().read() });
+            prefetch_for_write(free_list.get(), 1);
             return Ok(block);
         }
         if self.remaining_bytes.get() < size_bytes {
             account.charge_bytes(CHUNK_BYTES)?;
             let chunk = NonNull::from(Box::leak(Box::<Chunk>::new_uninit())).cast();
+            if self.first_chunk.get().is_null() {
+                self.first_chunk.set(chunk.as_ptr());
+            }
             self.chunks.borrow_mut().push(chunk);
             self.next_block.set(chunk.as_ptr().cast());
             self.remaining_bytes.set(CHUNK_BYTES);
         }
         self.remaining_bytes.update(|bytes| bytes - size_bytes);
+        prefetch_for_write(self.next_block.get().wrapping_add(MAX_BLOCK_BYTES), size_bytes);
         Ok(self.next_block.replace(self.next_block.get().wrapping_add(size_bytes)))
     }
 

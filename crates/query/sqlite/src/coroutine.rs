@@ -22,6 +22,7 @@ use corosensei::{
     stack::{DefaultStack, Stack},
 };
 use pagefork_executor::{check_expiry, reach_sql_thread, request_background};
+use pagefork_platform::prefetch_for_write;
 use pagefork_types::{Result, ensure};
 use parking_lot::Mutex;
 
@@ -42,6 +43,8 @@ const ALLOCATION_OVERHEAD_COST: usize = 256;
 /// A call is charged for the depth at which it allocates, rounded down to a multiple of this.
 const STACK_CHARGE_STEP_BYTES: usize = 64 << 10;
 const MAX_IDLE_STACKS: usize = 512;
+/// What a statement that reads a cached page uses.
+const PREFETCHED_STACK_BYTES: usize = 6 << 10;
 
 #[derive(Default)]
 pub(crate) struct StackPool(Mutex<StackPoolState>);
@@ -69,9 +72,10 @@ impl StackPool {
             memory: None,
         };
         drop(state);
-        if runner.stack.is_none() {
-            runner.stack = Some(allocate_stack()?);
-        }
+        let stack = runner.stack.take().map_or_else(allocate_stack, Ok)?;
+        let start = ptr::without_provenance::<u8>(stack.base().get() - PREFETCHED_STACK_BYTES);
+        prefetch_for_write(start, PREFETCHED_STACK_BYTES);
+        runner.stack = Some(stack);
         Ok(runner)
     }
 }

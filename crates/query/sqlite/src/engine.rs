@@ -8,6 +8,7 @@ use std::{
 
 use futures_util::FutureExt;
 use pagefork_executor::Scheduler;
+use pagefork_platform::PrefetchedFuture;
 use pagefork_scheduler::{ForkAdmission, Isolation};
 use pagefork_store_client::{Client, TenantQuota};
 use pagefork_types::{Error, RequestScope, Result, TenantId};
@@ -147,7 +148,7 @@ impl SqliteEngine {
     ) -> impl Future<Output = F::Output> {
         const MAX_SMALL_REQUEST_BYTES: usize = 4 << 10;
         // A panic resumes in the caller, so it unwinds no frame of the scheduler.
-        let task = AssertUnwindSafe(RequestScope::new(task)).catch_unwind();
+        let task = AssertUnwindSafe(RequestScope::new(PrefetchedFuture(task))).catch_unwind();
         (self.0.scheduler.run_task(
             tenant_id,
             quota,

@@ -109,7 +109,9 @@ impl ConnectionPool {
         let connection = self.state.lock().remove_entry(key, |entry| {
             !changes_schema || entry.statement_count <= MAX_DISCARDED_STATEMENT_COUNT
         });
-        connection.filter(|connection| connection.get_context().memory.charge_bytes(0).is_ok())
+        connection
+            .inspect(|connection| connection.prefetch_state())
+            .filter(|connection| connection.get_context().memory.charge_bytes(0).is_ok())
     }
 
     pub fn add_connection(&self, key: PoolKey, connection: Box<Connection>, budget: &MemoryBudget) {

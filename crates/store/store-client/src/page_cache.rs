@@ -1,6 +1,7 @@
 //! The pages that a node caches for all its tenants.
 
 use bytes::Bytes;
+use pagefork_platform::prefetch_for_read;
 use pagefork_protocol::tenant::Engine;
 use pagefork_scheduler::TenantCache;
 use pagefork_types::{PageBatch, TenantId, compress_page, decompress_page};
@@ -11,13 +12,22 @@ use crate::change_index::PagePosition;
 pub(crate) const ENTRY_OVERHEAD_BYTES: u32 = 192;
 /// One part in this many of the capacity is for page writes.
 const WRITE_CAPACITY_DIVISOR: u64 = 32;
+/// The CPU continues a longer sequential read by itself.
+const PREFETCHED_BYTES: usize = 2048;
 
 pub(crate) type PageKey = (TenantId, PagePosition);
 
-#[derive(Clone)]
 pub struct CachedPage {
     content: Bytes,
     page_size: u32,
+}
+
+impl Clone for CachedPage {
+    /// The cache clones a page for a reader. The misses of its content then overlap with that of its reference count.
+    fn clone(&self) -> Self {
+        prefetch_for_read(self.content.as_ptr(), self.content.len().min(PREFETCHED_BYTES));
+        Self { content: self.content.clone(), page_size: self.page_size }
+    }
 }
 
 impl CachedPage {

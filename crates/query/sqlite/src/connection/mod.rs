@@ -11,6 +11,7 @@ mod stored_columns;
 
 use std::{cell::RefMut, ffi::c_int, ptr, sync::Arc};
 
+use pagefork_platform::prefetch_for_write;
 use pagefork_types::TimelineId;
 use rusqlite::ffi;
 
@@ -134,6 +135,13 @@ impl Connection {
     pub fn get_context(&self) -> &Context {
         // SAFETY: the context lives as long as the connection.
         unsafe { &*self.context.as_ptr() }
+    }
+
+    /// Precedes the use of a connection that was idle.
+    pub fn prefetch_state(&self) {
+        prefetch_for_write(self, size_of::<Self>());
+        prefetch_for_write(self.context.as_ptr(), size_of::<Context>());
+        self.get_context().arena.prefetch_first_blocks();
     }
 
     pub fn get_transaction(&self) -> Option<RefMut<'_, Transaction>> {
