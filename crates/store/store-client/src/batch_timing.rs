@@ -10,6 +10,10 @@ use tokio::time::Instant;
 
 /// Bounds the time for which a batch holds the leader's catalog.
 pub(crate) const MAX_LOOKUPS_PER_BATCH: usize = 256;
+/// This many lookups need not wait for one unanswered batch. The stages of a lookup, on this node and on the leader,
+/// then work on two batches at the same time.
+pub(crate) const MIN_OVERLAPPING_LOOKUP_COUNT: usize = 32;
+const _: () = assert!(MAX_LOOKUPS_PER_BATCH.is_multiple_of(MIN_OVERLAPPING_LOOKUP_COUNT));
 /// This many records share the cost of a message well enough to wait for no others.
 pub(crate) const MAX_APPENDS_PER_BATCH: usize = 16;
 /// Reads wait for the previous batch, whose leader may have failed, at most this long for each unanswered
@@ -126,7 +130,9 @@ impl BatchTiming {
             }
             method = ConfirmationMethod::LeaderRound;
         }
-        let excess_count = self.pending_read_batch_count.saturating_sub(u32::from(check_count > 0));
+        let may_overlap = check_count > 0
+            || lookup_count >= MIN_OVERLAPPING_LOOKUP_COUNT && self.pending_read_batch_count == 1;
+        let excess_count = self.pending_read_batch_count.saturating_sub(may_overlap.into());
         let read_time =
             self.last_read_send_time + MAX_READ_DELAY.min(DELAY_PER_PENDING_BATCH * excess_count);
         if is_lookup_batch_full || (lookup_count + check_count > 0 && read_time <= now) {
@@ -217,6 +223,20 @@ mod tests {
         }
         let check = RequestCounts { check_count: 1, ..lookup };
         assert_eq!(timing.choose_action(check, now), Action::Send(Some(AskFollowers)));
+    }
+
+    #[test]
+    fn overlap_a_large_batch_of_lookups_with_only_one_other() {
+        let now = Instant::now();
+        let choose_action = |batch_count, lookup_count| {
+            let mut timing = BatchTiming::new(BatchPacing::default(), now);
+            timing.pending_read_batch_count = batch_count;
+            timing.choose_action(create_counts(0, lookup_count), now)
+        };
+        let wait_for_millis = |millis| Action::Wait(Some(now + Duration::from_millis(millis)));
+        assert_eq!(choose_action(1, 31), wait_for_millis(5));
+        assert_eq!(choose_action(1, 32), Action::Send(Some(AskFollowers)));
+        assert_eq!(choose_action(2, 32), wait_for_millis(10));
     }
 
     #[test]

@@ -35,7 +35,7 @@ use crate::{
     BranchAddress, Client, Snapshot,
     batch_timing::{
         Action, BatchPacing, BatchTiming, ConfirmationMethod, MAX_APPENDS_PER_BATCH,
-        MAX_LOOKUPS_PER_BATCH, RequestCounts,
+        MAX_LOOKUPS_PER_BATCH, MIN_OVERLAPPING_LOOKUP_COUNT, RequestCounts,
     },
     client::{ClientState, lock::LockState},
     leader_confirmation::LeaderConfirmations,
@@ -108,7 +108,7 @@ struct RequestQueue {
     requests: Mutex<Requests>,
     /// See `BatchTiming::concurrent_request_count`.
     awaited_count: AtomicUsize,
-    /// Notified for the first request of each kind, for one that fills a batch, and at `awaited_count` requests.
+    /// Notified for the first request of each kind, for one that may make a batch due, and at `awaited_count` requests.
     changed: Notify,
 }
 
@@ -203,7 +203,7 @@ impl Client {
             partition_id,
             (lookup, waiter),
             |requests| &mut requests.lookups,
-            MAX_LOOKUPS_PER_BATCH,
+            MIN_OVERLAPPING_LOOKUP_COUNT,
         );
     }
 
@@ -212,7 +212,7 @@ impl Client {
         partition_id: PartitionId,
         request: T,
         select_list: fn(&mut Requests) -> &mut Vec<T>,
-        full_length: usize,
+        notification_interval: usize,
     ) {
         let batches = &self.0.batches;
         let start_sender = || {
@@ -236,7 +236,7 @@ impl Client {
             (list.len(), requests.count_requests().compute_total())
         };
         if length == 1
-            || length == full_length
+            || length.is_multiple_of(notification_interval)
             || total_count == queue.awaited_count.load(Ordering::Relaxed)
         {
             queue.changed.notify_one();
