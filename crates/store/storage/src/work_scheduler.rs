@@ -4,8 +4,13 @@
 //! queue. Everything else is bulk work, which runs in steps of bounded cost on a few slots: bulk
 //! reads, large flushes, compaction, collection, scrubbing and repair.
 //!
+//! A flush frees memory and the log's backlog, so writes wait for it. The long jobs of other tenants therefore leave
+//! it half of the slots, however many they are.
+//!
 //! Invariant: a permit covers one step, and is never held while waiting for the network, for the log
 //! or for a segment's lock.
+
+use std::sync::{Arc, Weak};
 
 use pagefork_platform::ThreadClass;
 use pagefork_scheduler::{
@@ -40,6 +45,10 @@ pub(crate) struct WorkScheduler {
     bulk_slots: FairSemaphore,
     /// Bounds the bulk reads that wait for a slot. Background steps are bounded by their jobs.
     bulk_read_admissions: FairSemaphore,
+    /// For half of the slots; see [`Self::yield_to_flushes`].
+    long_job_admissions: FairSemaphore,
+    /// The tenant of each running flush.
+    flushes: Mutex<Vec<Weak<TenantId>>>,
     congestion: Mutex<CongestionControl>,
 }
 
@@ -49,6 +58,8 @@ pub(crate) struct BulkSlot<'a> {
     tenant_id: TenantId,
     prepaid_bytes: u64,
     permit: Permit,
+    /// From [`WorkScheduler::yield_to_flushes`].
+    pub admission: Option<Permit>,
 }
 
 impl WorkScheduler {
@@ -77,6 +88,12 @@ impl WorkScheduler {
                 max_light_cost: MAX_LIGHT_BULK_BYTES,
                 ..SemaphoreConfig::new(isolation, 4 * slot_count, MAX_WAITING_BULK_READS)
             }),
+            long_job_admissions: FairSemaphore::new(SemaphoreConfig::new(
+                isolation,
+                slot_count.div_ceil(2),
+                usize::MAX,
+            )),
+            flushes: Mutex::default(),
             congestion: Mutex::new(CongestionControl::new(config, Instant::now())),
         }
     }
@@ -118,6 +135,28 @@ impl WorkScheduler {
         self.acquire_slot(PermitRequest::new(tenant_id, Priority::Low, bytes)).await
     }
 
+    /// The flush counts as running until the result is dropped.
+    pub fn register_flush(&self, tenant_id: TenantId) -> Arc<TenantId> {
+        let (flush, mut flushes) = (Arc::new(tenant_id), self.flushes.lock());
+        flushes.retain(|flush| flush.strong_count() > 0);
+        flushes.push(Arc::downgrade(&flush));
+        flush
+    }
+
+    /// While another tenant flushes, waits for the permit that a step of a long merge or scan needs besides its slot.
+    /// A tenant's merges do not yield to its own flushes, because they bound its layers.
+    pub async fn yield_to_flushes(&self, tenant_id: TenantId, bytes: u64) -> Option<Permit> {
+        let is_foreign = |flush: &Weak<_>| flush.upgrade().is_some_and(|id| *id != tenant_id);
+        // A shared batch holds the locks of its segments, for which their flushes wait.
+        if tenant_id == SHARED_TENANT_ID || !self.flushes.lock().iter().any(is_foreign) {
+            return None;
+        }
+        let request = PermitRequest::new(tenant_id, Priority::Low, bytes);
+        Some(
+            self.long_job_admissions.acquire_permit(request).await.expect("its queue has no limit"),
+        )
+    }
+
     async fn acquire_slot(&self, request: PermitRequest) -> BulkSlot<'_> {
         let permit = self.bulk_slots.acquire_permit(request).await;
         let permit = permit.expect("the queue of bulk_slots has no limit");
@@ -126,6 +165,7 @@ impl WorkScheduler {
             tenant_id: request.tenant_id,
             prepaid_bytes: request.cost,
             permit,
+            admission: None,
         }
     }
 }
@@ -134,14 +174,14 @@ impl BulkSlot<'_> {
     /// The slot stays occupied until the rate limit has paid for `cost_bytes`. A step therefore waits
     /// only for a slot, in the fair order, and never for the debt of other tenants.
     pub fn finish_step(self, cost_bytes: u64) {
-        let Self { scheduler, tenant_id, prepaid_bytes, mut permit } = self;
+        let Self { scheduler, tenant_id, prepaid_bytes, mut permit, admission } = self;
         permit.add_cost(cost_bytes.saturating_sub(prepaid_bytes));
         let now = Instant::now();
         let delay = scheduler.congestion.lock().charge_bulk_work(tenant_id, cost_bytes, now);
         if !delay.is_zero() {
             tokio::spawn(async move {
                 time::sleep_until(now + delay).await;
-                drop(permit);
+                drop((permit, admission));
             });
         }
     }

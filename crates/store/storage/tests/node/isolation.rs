@@ -227,6 +227,36 @@ fn flush_during_a_long_compaction_and_slow_only_the_indebted_tenant() {
 }
 
 #[test]
+fn give_a_flush_half_of_a_disk_that_the_merges_of_many_tenants_saturate() {
+    run_simulation(1, async |simulation| {
+        let configure = |config: &mut StorageConfig| {
+            (config.max_unflushed_bytes, config.bulk_slot_count) = (Some(64 << 20), Some(2));
+            config.flush_age = Duration::from_secs(60);
+        };
+        let cluster = start_capped_cluster(&simulation, Isolation::Enabled, configure).await;
+        let flush_tenants = async |tenants: Range<u64>| {
+            for tenant in tenants.clone() {
+                load_pages(&cluster, tenant, 0..4 * SEGMENT_PAGES).await;
+            }
+            let start = Instant::now();
+            join_all(tenants.map(async |tenant| {
+                cluster.get_status(0, tenant, true).await;
+                cluster.wait_until_durable(0, tenant).await;
+            }))
+            .await;
+            start.elapsed()
+        };
+        let idle_duration = flush_tenants(1..2).await;
+        for _ in 0..cluster.config.min_merge_layers {
+            flush_tenants(10..26).await;
+        }
+        let duration = flush_tenants(1..2).await;
+        assert!(cluster.get_statistics(0).await.pending_job_count > 16, "the merges have ended");
+        assert!(duration < 3 * idle_duration, "{duration:?}, and {idle_duration:?} without merges");
+    });
+}
+
+#[test]
 fn collect_one_tenants_garbage_while_another_has_many_branches_and_long_jobs() {
     run_simulation(1, async |simulation| {
         let cluster = start_slow_compaction(&simulation, Isolation::Enabled).await;
