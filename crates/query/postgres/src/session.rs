@@ -125,7 +125,9 @@ async fn run_session(
     let (lease, endpoint, response) = match run_until_disconnect(client, open).await? {
         Session::Local(lease, endpoint, response) => (lease, endpoint, response),
         Session::Refused(response) => return protocol.send_response(client, &response).await,
-        Session::Remote(session) => return session.forward_client(client, protocol).await,
+        Session::Remote(session) => {
+            return Box::pin(session.forward_client(client, protocol)).await;
+        }
     };
     let (cancel_key, cancel_state) = match &endpoint {
         Endpoint::Backend(it) => {
@@ -142,7 +144,8 @@ async fn run_session(
         match endpoint {
             Endpoint::Backend(mut it) => {
                 let stream = it.backend.get_stream();
-                relay_session(client, stream, &lease, token, protocol, MAX_BUFFER_BYTES).await
+                Box::pin(relay_session(client, stream, &lease, token, protocol, MAX_BUFFER_BYTES))
+                    .await
             }
             Endpoint::Pool(it) => {
                 Box::pin(it.relay_client(service, client, &lease, token, protocol)).await

@@ -144,6 +144,8 @@ impl PooledClient {
         };
         let relay =
             relay_session(client, &mut backend, instance, token, protocol, MAX_POOLED_BUFFER_BYTES);
+        // Each future that an unboxed one is moved into has room for another copy of it.
+        let (relay, serve) = (Box::pin(relay), Box::pin(serve));
         absorb_self_wakes(async {
             tokio::select! {
                 biased;
