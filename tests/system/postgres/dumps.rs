@@ -111,3 +111,51 @@ pub async fn list_every_obstacle(major_version: u8) -> TestResult {
     assert_eq!(fixture.admin.list_all_branches(TENANT, false).await.unwrap().len(), 1);
     Ok(())
 }
+
+pub async fn hold_no_lock_on_new_large_objects(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let client = fixture.connect(0, "main").await;
+    run_query(&client, "SELECT lo_create(1)").await;
+    let format_commands = |id: u32| {
+        format!(
+            "ALTER LARGE OBJECT {id} OWNER TO postgres; COMMENT ON LARGE OBJECT {id} IS 'text';
+            GRANT SELECT ON LARGE OBJECT {id} TO PUBLIC;"
+        )
+    };
+    let sql = format!(
+        "BEGIN; SELECT lo_create(2); {} {}
+        SELECT string_agg(DISTINCT objid::text, ',') FROM pg_locks WHERE classid = 'pg_largeobject'::regclass",
+        format_commands(1),
+        format_commands(2)
+    );
+    let (sender, warnings) = std::sync::mpsc::channel();
+    let admin = fixture.cluster.create_client(0, &fixture.token);
+    let url = fixture.format_url(0, "main");
+    let session = admin.connect_postgres_with_notices(&url, move |it| drop(sender.send(it))).await;
+    assert_eq!(run_query(&session.unwrap(), &sql).await, "1");
+    assert_eq!(warnings.try_recv().ok(), None);
+    Ok(())
+}
+
+pub async fn join_imported_roles_at_the_end(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let script = "-- PostgreSQL database cluster dump
+        CREATE ROLE \"A\"\"b\"; ALTER ROLE \"A\"\"b\" WITH NOSUPERUSER LOGIN CONNECTION LIMIT 3;
+        CREATE ROLE bare;
+        DO $$ BEGIN ASSERT NOT pg_has_role('bare', 'USAGE'); END $$;
+        CREATE ROLE last;
+        -- PostgreSQL database cluster dump complete
+        CREATE ROLE later ROLE SESSION_USER;
+        ";
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, script).unwrap();
+    run_command(fixture.create_pagefork_command(&["import", TENANT, "main"]).arg(file.path()))
+        .await;
+    let client = fixture.connect(0, "main").await;
+    let sql = "SELECT string_agg(rolname || rolconnlimit, ' ' ORDER BY rolname) FROM pg_roles
+        WHERE oid >= 16384 AND pg_has_role(oid, 'USAGE')";
+    assert_eq!(run_query(&client, sql).await, "A\"b3 bare-1 last-1 later-1");
+    let sql = "SET ROLE last; RESET ROLE; DROP ROLE last; REVOKE bare FROM postgres; SELECT pg_has_role('bare', 'USAGE')";
+    assert_eq!(run_query(&client, sql).await, "f");
+    Ok(())
+}

@@ -222,6 +222,8 @@ fn main() -> ExitCode {
         copies::rescue_a_partitioned_table_as_the_guide_says: [18],
         copies::resolve_names_like_the_source: [15, 18],
         copies::restore_the_locale_after_an_interrupted_statement: [15],
+        dumps::hold_no_lock_on_new_large_objects: [15, 18],
+        dumps::join_imported_roles_at_the_end: [15, 18],
         dumps::import_roles_and_a_created_database: [15, 18],
         dumps::list_every_obstacle: [18],
         extensions::install_and_use_the_default_extensions: [15, 18],

@@ -14,9 +14,43 @@ fn is_built_in_role(name: &str) -> bool {
     matches!(unquoted_name.unwrap_or(name), "postgres" | "pagefork_admin" | "pagefork_reader")
 }
 
-/// Returns what replaces `sql`, which is empty if nothing must run. `memberships` has each role and member
-/// of the earlier statements.
-pub fn adapt_role_statement(sql: &str, memberships: &mut HashSet<[String; 2]>) -> Option<String> {
+/// The state of one dump.
+///
+/// After each change of a role, the server lists the memberships of the session user again for the next check of a
+/// privilege. So a role is created with its attributes, which needs no such check, and joined only at the end.
+#[derive(Default)]
+pub struct ClusterRoles {
+    /// Each role and member of the earlier statements.
+    memberships: HashSet<[String; 2]>,
+    /// The role of the last `CREATE ROLE`, which has not run yet.
+    pending_role: Option<String>,
+    created_roles: Vec<String>,
+}
+
+impl ClusterRoles {
+    /// Returns what must precede the dump's statement `next_sql`, which is empty at the dump's end.
+    pub fn take_pending_creation(&mut self, next_sql: &str) -> Option<String> {
+        let is_followed_by_attributes = |name: &mut String| {
+            next_sql.get(..format!("ALTER ROLE {name} WITH").len()).is_some_and(|prefix| {
+                split_keywords(prefix) == split_keywords(&format!("ALTER ROLE {name} WITH"))
+            })
+        };
+        let name = self.pending_role.take_if(|name| !is_followed_by_attributes(name))?;
+        Some(format!("CREATE ROLE {name}"))
+    }
+
+    /// Returns the last statement, because on the dump's server the superuser had the privileges of every role.
+    pub fn take_final_grant(&mut self, has_self_grants: bool) -> Option<String> {
+        let names = std::mem::take(&mut self.created_roles);
+        (!names.is_empty()).then(|| match has_self_grants {
+            true => "RESET pagefork_new_roles".into(),
+            false => format!("GRANT {} TO SESSION_USER", names.join(", ")),
+        })
+    }
+}
+
+/// Returns what replaces `sql`, which is empty if nothing must run.
+pub fn adapt_role_statement(sql: &str, roles: &mut ClusterRoles) -> Option<String> {
     // A doubled quote splits a name into two tokens.
     let is_same_name =
         |left: &String, right: &String| left.ends_with('"') && right.starts_with('"');
@@ -31,8 +65,11 @@ pub fn adapt_role_statement(sql: &str, memberships: &mut HashSet<[String; 2]>) -
         {
             Some(String::new())
         }
-        // On the dump's server, the superuser had the privileges of every role.
-        ["create", "role", _] => Some(format!("{} ROLE SESSION_USER", sql.trim_end_matches(';'))),
+        ["create", "role", name] => {
+            roles.pending_role = Some(name.into());
+            roles.created_roles.push(name.into());
+            Some(String::new())
+        }
         ["alter", "role", name, "with", ..] => {
             let (command, attributes) = sql.split_at_checked(format!("ALTER ROLE {name}").len())?;
             let mut attributes = attributes.to_owned();
@@ -46,10 +83,13 @@ pub fn adapt_role_statement(sql: &str, memberships: &mut HashSet<[String; 2]>) -
                 }
                 attributes = attributes.replacen(&word, "", 1);
             }
-            Some(format!("{command}{attributes}"))
+            Some(match roles.pending_role.take() {
+                Some(_) => format!("CREATE ROLE {name}{attributes}"),
+                None => format!("{command}{attributes}"),
+            })
         }
         ["grant", role, "to", member, ref options @ .., "granted", "by", _] => {
-            if memberships.insert([role, member].map(str::to_owned)) {
+            if roles.memberships.insert([role, member].map(str::to_owned)) {
                 return Some(sql.rsplit_once(" GRANTED BY ")?.0.into());
             }
             // All grants get one grantor, so a further one must only add options.

@@ -1,9 +1,6 @@
 //! Reads a script, and runs its statements and rows in an import's transaction.
 
-use std::{
-    collections::{BTreeMap, HashSet},
-    pin::pin,
-};
+use std::{collections::BTreeMap, pin::pin};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
@@ -15,7 +12,8 @@ use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncRead, AsyncReadExt, BufReade
 use tokio_postgres::{Client, Statement, error::SqlState, types::Type};
 
 use super::{
-    cluster_roles::adapt_role_statement, script_database::ScriptDatabase,
+    cluster_roles::{ClusterRoles, adapt_role_statement},
+    script_database::ScriptDatabase,
     transaction::ImportTransaction,
 };
 use crate::{
@@ -55,7 +53,7 @@ pub async fn run_adapted_script(
     input: impl AsyncRead + Unpin,
     mut database: Option<(ScriptDatabase, &str)>,
 ) -> Result<()> {
-    let (mut is_cluster_dump, mut memberships) = (false, HashSet::new());
+    let (mut is_cluster_dump, mut roles) = (false, ClusterRoles::default());
     let mut input = BufReader::with_capacity(INPUT_CHUNK_BYTES, input);
     let (mut splitter, mut line) = (PostgresSplitter::default(), Vec::new());
     let (mut is_complete, mut data_line_count) = (true, 0);
@@ -66,9 +64,16 @@ pub async fn run_adapted_script(
         if splitter.is_between_statements() {
             match line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&line).trim_ascii() {
                 DUMP_HEADER => is_complete = false,
-                CLUSTER_DUMP_HEADER => (is_complete, is_cluster_dump) = (false, true),
+                CLUSTER_DUMP_HEADER => {
+                    (is_complete, is_cluster_dump) = (false, true);
+                    set_self_grants(transaction.client, "''").await?;
+                }
                 DUMP_TRAILER | CLUSTER_DUMP_TRAILER => {
                     is_complete = true;
+                    if is_cluster_dump {
+                        let result = finish_roles(transaction, &mut roles).await;
+                        transaction.handle_result(result).await?;
+                    }
                     let result = transaction.finish_dump().await;
                     transaction.handle_result(result).await?;
                 }
@@ -104,9 +109,12 @@ pub async fn run_adapted_script(
                 if !is_complete {
                     transaction.set_search_path(&sql).await?;
                 }
+                if let Some(creation) = roles.take_pending_creation(&sql) {
+                    transaction.run_statement(&creation).await?;
+                }
                 let replacement = match &database {
                     Some((database, target_name)) => database.adapt_statement(&sql, target_name)?,
-                    None if is_cluster_dump => adapt_role_statement(&sql, &mut memberships),
+                    None if is_cluster_dump => adapt_role_statement(&sql, &mut roles),
                     None => add_extension_version(&sql, &transaction.extension_versions),
                 };
                 let tables = list_tables_to_restore(transaction, &sql).await?;
@@ -139,6 +147,29 @@ pub async fn run_adapted_script(
             return Ok(());
         }
     }
+}
+
+/// Returns whether the server has the setting, which is new in version 16.
+async fn set_self_grants(client: &Client, value: &str) -> Result<bool> {
+    let has_setting = read_setting(client, "server_version_num").await?.parse::<u32>()? >= 160_000;
+    if has_setting {
+        let sql = format!("SET createrole_self_grant = {value}");
+        client.batch_execute(&sql).await.map_err(convert_error)?;
+    }
+    Ok(has_setting)
+}
+
+/// Follows the last statement of `pg_dumpall`.
+async fn finish_roles(
+    transaction: &mut ImportTransaction<'_>,
+    roles: &mut ClusterRoles,
+) -> Result<()> {
+    let has_self_grants = set_self_grants(transaction.client, "DEFAULT").await?;
+    let statements = [roles.take_pending_creation(""), roles.take_final_grant(has_self_grants)];
+    for sql in statements.into_iter().flatten() {
+        transaction.run_statement(&sql).await?;
+    }
+    Ok(())
 }
 
 async fn run_psql_command(

@@ -21,6 +21,19 @@ const ENABLE_WRITES: &[u8] = b"RESET pagefork_read_only";
 /// Restores the access mode that the script's transaction has outside its own savepoints.
 const RESTORE_BLOCK_MODE: &[u8] = b"RESET pagefork_block_mode";
 const BEGIN_IMPORT: &[u8] = b"RESET pagefork_import";
+/// Since version 16, gives the current user what `createrole_self_grant` would have, for each role that the
+/// transaction has created. A `GRANT` would list all that user's memberships again for each role.
+const JOIN_NEW_ROLES: &[u8] = b"RESET pagefork_new_roles";
+/// A format string, whose argument is the current user's ID. That user could grant each of these roles itself.
+const INSERT_MEMBERSHIPS: &CStr = c"
+    WITH own AS MATERIALIZED (SELECT xmin AS creator_id, * FROM pg_auth_members WHERE member = %u),
+    memberships AS (
+        INSERT INTO pg_auth_members
+        SELECT pg_nextoid('pg_auth_members', 'oid', 'pg_auth_members_oid_index'), roleid, member, member, false, true, true
+        FROM (SELECT roleid, member FROM own WHERE grantor = 10 AND admin_option AND age(creator_id) <= 0
+            EXCEPT SELECT roleid, member FROM own WHERE grantor = member) AS new_roles
+        RETURNING tableoid, oid, grantor)
+    INSERT INTO pg_shdepend SELECT 0, tableoid, oid, 0, 'pg_authid'::regclass, grantor, 'a' FROM memberships";
 /// After [`BEGIN_IMPORT`], a command with this prefix is parsed, but not executed.
 const SYNTAX_CHECK_PREFIX: &[u8] = b"/* pagefork: check syntax */";
 /// The lock table grows into spare shared memory, which occupies no RAM until then.
@@ -178,6 +191,9 @@ unsafe fn handle_session_command(text: &[u8]) -> bool {
             }
         }
         USE_SCRIPT_ENCODING => set_utf8_state(Utf8State::Disabled),
+        JOIN_NEW_ROLES if IS_IMPORT.get() && has_owner_privileges() => {
+            run_superuser_sql(psprintf(INSERT_MEMBERSHIPS.as_ptr(), GetUserId()));
+        }
         ENABLE_WRITES => XactReadOnly = false,
         RESTORE_BLOCK_MODE => XactReadOnly = IS_BLOCK_READ_ONLY.get(),
         _ => return IS_IMPORT.get() && text.starts_with(SYNTAX_CHECK_PREFIX),

@@ -14,6 +14,7 @@ mod error_log;
 mod extensions;
 mod import_commands;
 mod message_boundaries;
+mod new_large_objects;
 mod page_pruning;
 mod password_origins;
 mod passwords;
@@ -91,6 +92,7 @@ unsafe extern "C" fn handle_transaction_event(event: XactEvent, _: *mut c_void) 
             passwords::end_transaction(is_committed);
             copied_pages::end_database_copy(is_committed);
             import_commands::reset_enum_changes();
+            new_large_objects::end_transaction();
             background_processes::count_changes();
             memory_budget::join_budget();
         }
@@ -218,6 +220,7 @@ unsafe extern "C" fn process_utility(
     schema_changes::run_command(statement, context, || {
         copied_pages::run_command(command, || storage_quota::run_command(command, context, execute))
     });
+    new_large_objects::release_locks((*statement).utilityStmt);
     if command == c"CREATE ROLE" || command == c"ALTER ROLE" {
         passwords::record_new_verifier();
     }
@@ -248,6 +251,9 @@ unsafe extern "C" fn handle_object_access(
         (OAT_TRUNCATE, _) => commits::HAS_CHANGED_DATA.set_if(!is_temporary_relation(object_id)),
         (OAT_POST_CREATE | OAT_DROP | OAT_POST_ALTER, AuthIdRelationId) => {
             passwords::record_role_change(object_id)
+        }
+        (OAT_POST_CREATE, new_large_objects::LARGE_OBJECT_CLASS_ID) => {
+            new_large_objects::record_creation(object_id)
         }
         (OAT_DROP, DatabaseRelationId) => database_drops::prepare_drop(object_id),
         (OAT_POST_CREATE, DatabaseRelationId) => copied_pages::CREATED_DATABASE_ID.set(object_id),
