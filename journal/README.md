@@ -15,6 +15,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Protection epochs decide which branches a password opens](decisions/protection-epochs.md)
 - [Storing unlogged tables as logged ones](decisions/unlogged-tables.md)
 - [Importing a live PostgreSQL database](decisions/live-import.md)
+- [Major upgrades of PostgreSQL](decisions/major-upgrades.md)
 - [Logical replication out of a branch](decisions/logical-replication.md)
 - [Usage for billing](decisions/usage-export.md)
 - [Repairing many small segments](decisions/batched-repair.md)

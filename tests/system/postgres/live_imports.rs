@@ -17,7 +17,7 @@ use tokio_postgres::Client;
 use crate::{fixture::*, local_server::LocalServer};
 
 /// Has the rows of every table and the values of every sequence, independently of the session's settings.
-const DESCRIBE_DATA: &str = "SET datestyle = ISO; SET intervalstyle = postgres; SET extra_float_digits = 3; SET pagefork.raw_xml = on;
+pub const DESCRIBE_DATA: &str = "SET datestyle = ISO; SET intervalstyle = postgres; SET extra_float_digits = 3; SET pagefork.raw_xml = on;
     SELECT string_agg(format('%s: %s', oid::regclass, query_to_xml(format(CASE relkind
         WHEN 'S' THEN 'SELECT last_value, is_called FROM %s'
         ELSE 'SELECT count(*), md5(string_agg(entry::text, '''' ORDER BY entry::text COLLATE \"C\")) FROM ONLY %s AS entry'
@@ -32,7 +32,7 @@ pub const CREATE_ACCOUNTS: &str = "CREATE TABLE accounts (id integer PRIMARY KEY
     INSERT INTO accounts SELECT generate_series(1, 100), 0";
 /// Keeps the sum of the balances equal to the number of transfers.
 pub const TRANSFER: &str = "WITH account AS (UPDATE accounts SET balance = balance + 1
-        WHERE id = (SELECT 1 + floor(random() * 100)) RETURNING id)
+        WHERE id = 1 + extract(microseconds FROM now())::integer % 100 RETURNING id)
     INSERT INTO transfers (account_id) SELECT id FROM account";
 pub const IS_BALANCED: &str =
     "SELECT sum(balance) = (SELECT count(*) FROM transfers) FROM accounts";
@@ -361,6 +361,10 @@ pub async fn refuse_a_wrong_cutover(major_version: u8) -> TestResult {
     let sql = "SELECT pg_replication_slot_advance(slot_name, pg_current_wal_lsn()) FROM pg_replication_slots";
     retry_until_success(async || try_query(source, sql).await, TEST_TIMEOUT).await;
     assert_contains(&migration.run_import(&["--follow"]).await.unwrap_err(), "has advanced to");
+    let sql =
+        "UPDATE pagefork_import.state SET plan = replace(plan, 'pagefork_import_', 'pagefork_; ')";
+    run_query(target, sql).await;
+    assert_contains(&migration.run_import(&["--cancel"]).await.unwrap_err(), "invalid slot_name");
     Ok(())
 }
 

@@ -31,6 +31,7 @@ mod lockouts;
 mod log_outages;
 mod logical_replication;
 mod logs;
+mod major_upgrades;
 mod metering;
 mod neighbors;
 mod neon_api;
@@ -242,6 +243,11 @@ fn main() -> ExitCode {
         import_properties::call_no_function_on_search_path: [15, 18],
         import_properties::name_unsupported_formats: [15],
         import_properties::prefer_newer_program_on_path: [15],
+        major_upgrades::upgrade_a_small_branch_under_writes: [15],
+        major_upgrades::follow_a_large_branch_through_kills: [15],
+        major_upgrades::keep_databases_and_passwords: [15],
+        major_upgrades::change_nothing_after_a_failure: [15],
+        major_upgrades::keep_the_version_of_each_branch: [15],
         live_imports::follow_every_kind_of_change: [15, 18],
         live_imports::resume_after_kills: [18],
         live_imports::resume_with_tables_of_different_snapshots: [15],

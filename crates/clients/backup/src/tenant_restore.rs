@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    num::NonZeroU8,
     sync::{Arc, Mutex},
 };
 
@@ -14,6 +15,7 @@ use pagefork_protocol::{
     },
     record::{Commit, Record, RecordOutcome, STAGE_RENEWAL_INTERVAL},
     retention::TimelineLink,
+    tenant::Engine,
     tenant::TimelineAttributes,
 };
 use pagefork_types::{
@@ -87,13 +89,25 @@ impl TimelineCopy {
     }
 }
 
+/// Gives the tenant its branches' latest version of PostgreSQL, because its first may no longer be installed.
+fn select_newest_engine(description: &mut TenantDescription) {
+    let Engine::Postgres { major_version } = &mut description.engine else { return };
+    let first_version = NonZeroU8::new(*major_version);
+    for timeline in &mut description.timelines {
+        let version = &mut timeline.extensions.postgres_version;
+        *version = version.or(first_version);
+        *major_version = version.map_or(0, NonZeroU8::get).max(*major_version);
+    }
+}
+
 /// Returns `false` if the tenant has already been restored from `entry`.
 pub async fn restore_tenant(
     job: Arc<RestoreJob>,
     entry: TenantEntry,
     name: String,
 ) -> Result<bool> {
-    let manifest = job.repository.read_manifest(&entry).await?;
+    let mut manifest = job.repository.read_manifest(&entry).await?;
+    select_newest_engine(&mut manifest.description);
     let (engine, page_size) = (manifest.description.engine, manifest.description.layout.page_size);
     let request = BeginRestore { name, source: entry.manifest_id, engine, page_size };
     let (tenant_id, outcome) = send_first_request(&job.client, &request).await?;

@@ -38,23 +38,45 @@ const LIST_FINAL_STATEMENTS: &str = "SELECT format(
 const LIST_EXTENSION_VERSIONS: &str = "SELECT extname::text, extversion
     FROM pg_extension JOIN pg_available_extensions ON name = extname WHERE extversion <> default_version";
 
+/// What a branch has outside its databases.
+pub struct BranchDefinition {
+    pub databases: Vec<String>,
+    /// They create the roles and the databases.
+    pub statements: Vec<String>,
+    pub role_settings: Vec<String>,
+    pub final_statements: Vec<String>,
+}
+
+impl BranchDefinition {
+    /// `source` must come from [`connect_for_catalog_queries`].
+    pub async fn read_definition(source: &Client) -> Result<Self> {
+        let list_texts =
+            async |sql| source.query_scalar::<String, _>(sql, &[]).await.map_err(convert_error);
+        let mut statements = list_texts(include_str!("list_role_statements.sql")).await?;
+        let databases = list_texts(LIST_DATABASES).await?;
+        let new_databases = databases.iter().filter(|name| *name != "postgres");
+        statements.extend(
+            new_databases.map(|name| format!("CREATE DATABASE {}", quote_identifier(name))),
+        );
+        Ok(Self {
+            databases,
+            statements,
+            role_settings: list_role_settings(source).await?,
+            final_statements: list_texts(LIST_FINAL_STATEMENTS).await?,
+        })
+    }
+}
+
 /// `copy.source` must be a temporary fork, because this allows connections to all its databases.
 pub async fn copy_postgres_branch(
     copy: &BranchCopy<'_>,
     report_progress: impl Fn(&str),
 ) -> Result<()> {
     let source = connect_for_catalog_queries(copy.client, &copy.source.url).await?;
-    let list_texts =
-        async |sql| source.query_scalar::<String, _>(sql, &[]).await.map_err(convert_error);
-    let mut statements = list_texts(include_str!("list_role_statements.sql")).await?;
-    let databases = list_texts(LIST_DATABASES).await?;
-    let new_databases = databases.iter().filter(|name| *name != "postgres");
-    statements
-        .extend(new_databases.map(|name| format!("CREATE DATABASE {}", quote_identifier(name))));
-
-    let role_settings = list_role_settings(&source).await?;
-    let final_statements = list_texts(LIST_FINAL_STATEMENTS).await?;
-    let opening_statements = list_texts(LIST_OPENING_STATEMENTS).await?;
+    let BranchDefinition { databases, statements, role_settings, final_statements } =
+        BranchDefinition::read_definition(&source).await?;
+    let opening_statements = source.query_scalar(LIST_OPENING_STATEMENTS, &[]).await;
+    let opening_statements = opening_statements.map_err(convert_error)?;
 
     let connect_to_target = || connect_for_catalog_queries(copy.client, &copy.target.url);
     run_statements(source, opening_statements).await?;
@@ -74,7 +96,7 @@ pub async fn copy_postgres_branch(
 }
 
 /// Closes `client`, because an import that changes the locale needs the database without sessions.
-async fn run_statements(client: Client, statements: Vec<String>) -> Result<()> {
+pub async fn run_statements(client: Client, statements: Vec<String>) -> Result<()> {
     enable_writes(&client).await?;
     for statement in statements {
         client.batch_execute(&statement).await.map_err(convert_error).context(statement)?;

@@ -155,6 +155,16 @@ async fn connect_to_source(
              each with --database"
         );
     }
+    check_dump_is_complete(&connection, source.skips_invalid_indexes, report_warning).await?;
+    Ok(connection)
+}
+
+/// Fails if the database has an object that `pg_dump` omits.
+pub async fn check_dump_is_complete(
+    connection: &Client,
+    skips_invalid_indexes: bool,
+    report_warning: impl FnOnce(&str),
+) -> Result<()> {
     let names =
         connection.query_one_scalar::<Option<Vec<u8>>, _>(LIST_ADDED_EXTENSION_MEMBERS, &[]);
     if let Some(names) = names.await? {
@@ -172,9 +182,7 @@ async fn connect_to_source(
             )
             .await
     };
-    if !source.skips_invalid_indexes
-        && let Some(names) = list_invalid_indexes(true).await?
-    {
+    if !skips_invalid_indexes && let Some(names) = list_invalid_indexes(true).await? {
         bail!(
             "a dump would omit these invalid indexes, which still refuse conflicting rows: {:.500}\n\
              hint: wait for a running CREATE INDEX CONCURRENTLY, or run REINDEX INDEX or DROP INDEX; \
@@ -189,7 +197,7 @@ async fn connect_to_source(
             String::from_utf8_lossy(&names)
         ));
     }
-    Ok(connection)
+    Ok(())
 }
 
 /// A `pg_dump` whose snapshot can read every table.

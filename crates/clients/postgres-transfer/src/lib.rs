@@ -16,7 +16,9 @@ mod xml_columns;
 pub use branch_copy::copy_postgres_branch;
 pub use export::{ExportSource, export_dump, select_database};
 pub use import::{PostgresImportOptions, check_dump, import_dump};
-pub use live::{Lag, LiveImport, LiveImportMode, Progress, SourceServer, split_password};
+pub use live::{
+    BranchUpgrade, Lag, LiveImport, LiveImportMode, Progress, SourceServer, split_password,
+};
 pub use properties::connect_for_catalog_queries;
 pub use session::{convert_error, take_statement};
 pub use splitter::{EncodedStatement, PostgresSplitter};

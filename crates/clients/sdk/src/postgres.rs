@@ -1,6 +1,8 @@
 //! Connections to the branches of PostgreSQL tenants.
 
-use std::{env, ffi::OsStr, future::poll_fn, os::unix::ffi::OsStrExt, process::Command};
+use std::{
+    env, ffi::OsStr, future::poll_fn, os::unix::ffi::OsStrExt, path::PathBuf, process::Command,
+};
 
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_postgres::{
@@ -36,10 +38,13 @@ impl ApiClient {
     /// Makes libpq trust this client's CA file. Without one, it keeps `PGSSLROOTCERT`, or else uses the
     /// system's certificates, which libpq does not by itself.
     pub fn set_libpq_certificates(&self, command: &mut Command) {
-        let ca_file = (self.get_absolute_ca_file())
+        command.envs(self.find_libpq_ca_file().map(|path| ("PGSSLROOTCERT", path)));
+    }
+
+    pub fn find_libpq_ca_file(&self) -> Option<PathBuf> {
+        (self.get_absolute_ca_file())
             .or_else(|| env::var_os("PGSSLROOTCERT").map(Into::into))
-            .or_else(|| openssl_probe::probe().cert_file);
-        command.envs(ca_file.map(|path| ("PGSSLROOTCERT", path)));
+            .or_else(|| openssl_probe::probe().cert_file)
     }
 
     pub(crate) fn parse_postgres_config(&self, url: &str) -> Result<Config, tokio_postgres::Error> {

@@ -132,6 +132,15 @@ impl ApiClient {
         self.send_json(Method::POST, &format_branch_path(tenant, branch, "/reset"), request).await
     }
 
+    pub async fn upgrade_branch(
+        &self,
+        tenant: &str,
+        branch: &str,
+        request: &UpgradeBranchRequest,
+    ) -> Result<Branch> {
+        self.send_json(Method::POST, &format_branch_path(tenant, branch, "/upgrade"), request).await
+    }
+
     pub async fn delete_branch(&self, tenant: &str, branch: &str, purge: bool) -> Result<()> {
         self.send_delete(&format_branch_path(tenant, branch, get_purge_query(purge))).await
     }

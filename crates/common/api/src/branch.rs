@@ -39,6 +39,9 @@ pub struct CreateBranchRequest {
     /// `replace`, `orphan` and `empty`.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub pinned: bool,
+    /// With `empty`, the major version of PostgreSQL. The default is that of `parent`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub postgres_version: Option<u8>,
 }
 
 impl CreateBranchRequest {
@@ -74,6 +77,16 @@ pub struct ResetBranchRequest {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>, format = DateTime)]
     pub timestamp: Option<Timestamp>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct UpgradeBranchRequest {
+    /// An unprotected branch of a later `postgres_version`, with a copy of the roles and databases. Its
+    /// passwords are replaced, even if the request fails.
+    pub source: String,
+    /// The position that `source` is a copy of. The request fails if the branch has a later commit.
+    pub head_lsn: u64,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -113,6 +126,9 @@ pub struct Branch {
     /// The position of its last commit, or `fork_lsn` before the first.
     pub head_lsn: u64,
     pub logical_bytes: u64,
+    /// The major version. Absent in a SQLite tenant.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub postgres_version: Option<u8>,
     pub protected: bool,
     /// A pinned branch cannot be reset or replaced, and keeps its TTL.
     #[serde(default)]

@@ -3,6 +3,8 @@
 //!
 //! [`TenantDescription`] is also part of the stored backup format.
 
+use std::num::NonZeroU8;
+
 use pagefork_types::{
     BootstrapId, BranchId, Lsn, NodeId, PageNumber, PageRange, PartitionId, SegmentIndex,
     SegmentKey, TenantId, TenantLayout, TimelineId, Timestamp, codec, define_extensions,
@@ -146,6 +148,8 @@ define_extensions! {
         2 => pub has_lost_fork_point: bool,
         /// That of a live branch. A restore sends it only if it keeps the tokens, and with translated IDs.
         3 => pub identity: Option<BranchIdentity>,
+        /// PostgreSQL's major version, unless it is that of the tenant's `engine`.
+        4 => pub postgres_version: Option<NonZeroU8>,
         /// The values that a live branch does not inherit from its tenant.
         8 => pub instance_settings: InstanceSettings,
     }

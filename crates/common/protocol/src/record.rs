@@ -248,9 +248,8 @@ pub enum Record {
     ResetToParent { name: String },
     /// Adds a token to the tenant's list. Outcome: `TokenCreated`.
     RegisterToken(Box<TokenInfo>),
-    /// A `Fork` whose branch has no parent. With `is_empty` its timeline is a new root, and `fork.parent` only
-    /// authorizes it. Outcome: `Branch`.
-    CreateOrphan { fork: Fork, is_empty: bool },
+    /// A `Fork` whose branch has no parent. Outcome: `Branch`.
+    CreateOrphan { fork: Fork, content: OrphanContent },
     /// Commits of one timeline, each with its own principal and LSN. Each builds on the previous one, so only
     /// the first `base_lsn` counts. They apply in order until one is rejected. Outcome: `GroupCommitted`,
     /// unless the first is rejected.
@@ -270,6 +269,19 @@ pub enum Record {
     ConfigureInstances { branch: Option<String>, update: Box<InstanceSettingsUpdate> },
     /// A `Fork` with `TtlOrigin::Pinned`, which requires a TTL. Outcome: `Branch`.
     PinnedFork(Fork),
+    /// A `ResetBranch` from the head of `source`, which has a later version of PostgreSQL. It keeps the branch's
+    /// parent and protection, and fails unless the branch's head is `head_lsn`. Outcome: `Branch`.
+    UpgradeBranch { name: String, source: String, head_lsn: Lsn },
+}
+
+/// The first two variants have the encoding of the `bool` that earlier releases stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OrphanContent {
+    ParentPages,
+    /// The timeline is a new root, with the parent's engine.
+    Empty,
+    /// The same, with this major version of PostgreSQL.
+    EmptyPostgres(u8),
 }
 
 /// Selects restorable timelines.
@@ -364,6 +376,7 @@ impl Record {
                 | Self::UpdateBranch { .. }
                 | Self::ResetBranch { .. }
                 | Self::ResetToParent { .. }
+                | Self::UpgradeBranch { .. }
                 | Self::RegisterToken(_)
                 | Self::ConfigureInstances { .. }
                 | Self::DeleteBranch { .. }

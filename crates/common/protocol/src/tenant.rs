@@ -1,7 +1,8 @@
 //! Descriptions of tenants, branches and the callers that act on them.
 
 use pagefork_types::{
-    BranchId, Lsn, TenantId, TenantLayout, TimelineId, Timestamp, TokenId, codec, mix_bits,
+    BranchId, Lsn, Result, TenantId, TenantLayout, TimelineId, Timestamp, TokenId, codec, ensure,
+    error, mix_bits,
 };
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +23,31 @@ pub enum Engine {
 }
 
 impl Engine {
+    pub fn get_postgres_version(self) -> Option<u8> {
+        match self {
+            Self::Sqlite => None,
+            Self::Postgres { major_version } => Some(major_version),
+        }
+    }
+
+    /// Another engine stays as it is.
+    pub fn with_postgres_version(self, major_version: u8) -> Self {
+        self.get_postgres_version().map_or(self, |_| Self::Postgres { major_version })
+    }
+
+    /// Fails unless `successor` is a later version of PostgreSQL.
+    pub fn check_upgrade(self, successor: Self) -> Result<()> {
+        let versions = self.get_postgres_version().zip(successor.get_postgres_version());
+        let (version, new_version) = versions
+            .ok_or_else(|| error!(InvalidArgument, "only a PostgreSQL branch can be upgraded"))?;
+        ensure!(
+            new_version > version,
+            InvalidArgument,
+            "source has postgres_version={new_version}, which must exceed the branch's {version}"
+        );
+        Ok(())
+    }
+
     /// Returns the layout of a new tenant: segments of the same size as in `default_layout`, and
     /// for PostgreSQL its block size as the page size.
     pub fn get_layout(self, default_layout: TenantLayout) -> TenantLayout {
@@ -104,6 +130,7 @@ pub struct TenantUsage {
 
 /// The attributes of a timeline that commits set and forks inherit. The catalog keeps their history.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[repr(Rust, packed(4))] // The padding would move each timeline to a larger size class.
 pub struct TimelineAttributes {
     /// Pages at or past this number read as zeros.
     pub page_count: u32,

@@ -155,6 +155,7 @@ async fn authenticate_client(
         is_replication,
         is_pooled,
         must_publish_verifiers: false,
+        password_source: None,
         must_apply_settings: false,
         client_ip: Some(client_ip),
         database,

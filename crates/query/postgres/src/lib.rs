@@ -75,7 +75,7 @@ use pagefork_membership::{Cluster, Homes};
 use pagefork_platform::Stream;
 use pagefork_protocol::{
     lookup::GetBranch,
-    record::{Fork, Record, RecordOutcome},
+    record::{Fork, OrphanContent, Record, RecordOutcome},
     tenant::{Engine, Position, Principal},
 };
 use pagefork_rpc::Router;
@@ -354,6 +354,13 @@ impl PostgresService {
         session::route_session(&self.0, &request).await.map(drop)
     }
 
+    /// Replaces the passwords of `target` with those that open the branch `source_name`, for its upgrade.
+    pub async fn copy_passwords(&self, source_name: String, target: BranchAddress) -> Result<()> {
+        let password_source = Some(source_name);
+        let request = SessionRequest { password_source, ..SessionRequest::create_internal(target) };
+        session::route_session(&self.0, &request).await.map(drop)
+    }
+
     /// Must precede every record from a client. Shortens the first start of a fork at a branch's head.
     /// For a SQLite tenant that the node has seen before, it costs one lookup in memory.
     pub async fn prepare_record(&self, tenant_id: TenantId, record: &Record) {
@@ -392,7 +399,9 @@ impl PostgresService {
             Record::Fork(fork)
             | Record::PinnedFork(fork)
             | Record::ReplaceBranch(fork)
-            | Record::CreateOrphan { fork, is_empty: false } => Some(fork.parent.clone()),
+            | Record::CreateOrphan { fork, content: OrphanContent::ParentPages } => {
+                Some(fork.parent.clone())
+            }
             Record::ResetBranch { source, .. } => Some(source.clone()),
             Record::ResetToParent { .. } => branch.parent.clone(),
             _ => None,

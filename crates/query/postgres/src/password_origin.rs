@@ -10,14 +10,22 @@ use pagefork_types::codec;
 const FORMAT_VERSIONS: [u32; 2] = [2, 1];
 
 pub fn format_password_origin(token: Option<TokenIdentity>, info: &OwnerInfo) -> String {
-    hex::encode(codec::encode(&PasswordOrigin {
+    encode_password_origin(&create_password_origin(token, info))
+}
+
+pub fn encode_password_origin(origin: &PasswordOrigin) -> String {
+    hex::encode(codec::encode(origin))
+}
+
+pub fn create_password_origin(token: Option<TokenIdentity>, info: &OwnerInfo) -> PasswordOrigin {
+    PasswordOrigin {
         token,
         tenant_created_at: info.tenant_created_at,
         branch_created_at: info.branch_created_at,
         is_branch_protected: info.snapshot.is_protected,
         branch_name: info.branch_name.clone(),
         epoch: info.protection_epoch,
-    }))
+    }
 }
 
 pub fn parse_password_origin(text: &[u8]) -> Option<PasswordOrigin> {

@@ -297,8 +297,22 @@ impl Server {
     }
 
     pub async fn open_sql_session(&self, role: Role, database: &Bytes) -> Result<SqlSession> {
-        let mut settings =
-            Vec::from(ADMIN_SETTINGS.map(|(name, value)| (name.into(), value.into())));
+        self.open_session_with_settings(role, database, Vec::new()).await
+    }
+
+    /// Opens a session of the superuser, in which each new password gets `origin`.
+    pub async fn open_password_session(&self, origin: String) -> Result<SqlSession> {
+        let settings = vec![("pagefork.password_origin".into(), origin.into())];
+        self.open_session_with_settings(Role::Admin, &ADMIN_DATABASE.into(), settings).await
+    }
+
+    async fn open_session_with_settings(
+        &self,
+        role: Role,
+        database: &Bytes,
+        mut settings: Parameters,
+    ) -> Result<SqlSession> {
+        settings.extend(ADMIN_SETTINGS.map(|(name, value)| (name.into(), value.into())));
         if self.major_version >= 17 {
             settings.push(("transaction_timeout".into(), "0".into()));
         }

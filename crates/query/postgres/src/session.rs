@@ -32,6 +32,7 @@ use crate::{
     registry::{InstanceLease, acquire_instance, create_stopping_error},
     relay::{MAX_BUFFER_BYTES, relay_session},
     remote_session::RemoteSession,
+    role_login::copy_passwords,
     server::{Role, is_from_stopping_server},
     session_request::SessionRequest,
     start_placement::{StartInstance, move_start},
@@ -303,6 +304,9 @@ pub async fn route_session(service: &Arc<Service>, request: &SessionRequest) -> 
             Ok(lease) => {
                 if request.must_publish_verifiers {
                     Box::pin(publish_verifiers(&lease.server)).await?;
+                }
+                if let Some(source_name) = &request.password_source {
+                    copy_passwords(service, source_name, &request.branch, &lease.server).await?;
                 }
                 let authorization = Authorization { role, password_origin };
                 return Ok(Route::Local { lease, authorization, permit });

@@ -27,6 +27,8 @@ pub struct SessionRequest {
     pub is_pooled: bool,
     /// Whether the owner must first rewrite the files of [`crate::role_login`].
     pub must_publish_verifiers: bool,
+    /// The branch whose passwords the owner must first copy.
+    pub password_source: Option<String>,
     /// Whether an instance with outdated limits must restart even if it has sessions.
     pub must_apply_settings: bool,
     pub client_ip: Option<IpAddr>,
@@ -59,6 +61,7 @@ impl SessionRequest {
             is_replication: false,
             is_pooled: false,
             must_publish_verifiers: false,
+            password_source: None,
             must_apply_settings: false,
             client_ip: None,
             database: DEFAULT_DATABASE.into(),

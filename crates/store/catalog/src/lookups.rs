@@ -8,7 +8,7 @@ use pagefork_protocol::{
     tenant::{BranchInfo, DeletedBranchInfo, Position, Principal, TenantInfo},
     token_list::{ListTokens, TokenInfo},
 };
-use pagefork_types::{Lsn, Result, TimelineId, Timestamp, TokenId, ensure};
+use pagefork_types::{Lsn, MAIN_BRANCH, Result, TimelineId, Timestamp, TokenId, ensure};
 
 use crate::{
     RulesVersion, Tenant,
@@ -49,7 +49,7 @@ impl Tenant {
         let position =
             self.resolve_position(timeline, request.position, now, RulesVersion::CURRENT)?;
         Ok(SnapshotInfo {
-            engine: self.engine,
+            engine: self.get_engine(timeline),
             layout: self.layout,
             branch_id: branch.id,
             timeline: timeline.link,
@@ -70,7 +70,9 @@ impl Tenant {
 
     pub fn describe_tenant(&self, principal: Principal) -> Result<(TenantInfo, Vec<SegmentInfo>)> {
         require_tenant_scope(principal)?;
+        let main = self.get_timeline_id(MAIN_BRANCH).map(|id| self.get_named_timeline(id).0);
         let info = TenantInfo {
+            engine: main.map_or(self.engine, |timeline| self.get_engine(timeline)),
             token_generation: self.tokens.get_issuing_generation(self.get_origin()),
             restorable_branch_count: self.names.get_restorable().get_entry_count(),
             ..self.get_info()

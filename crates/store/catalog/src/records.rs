@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use pagefork_protocol::{
     keys::AdminRole,
-    record::{IdempotencyKey, Record, RecordOutcome, StoredOutcome},
+    record::{IdempotencyKey, OrphanContent, Record, RecordOutcome, StoredOutcome},
     tenant::{Position, Principal, TenantSettings, TenantSettingsUpdate},
 };
 use pagefork_types::{MAIN_BRANCH, Result, Timestamp, ensure, error};
@@ -102,8 +102,12 @@ impl Tenant {
             Record::PinnedFork(fork) => {
                 self.fork_branch(principal, fork, name_rule, ForkKind::PinnedChild, context)
             }
-            Record::CreateOrphan { fork, is_empty } => {
-                let kind = if is_empty { ForkKind::EmptyOrphan } else { ForkKind::Orphan };
+            Record::CreateOrphan { fork, content } => {
+                let kind = match content {
+                    OrphanContent::ParentPages => ForkKind::Orphan,
+                    OrphanContent::Empty => ForkKind::EmptyOrphan(None),
+                    OrphanContent::EmptyPostgres(version) => ForkKind::EmptyOrphan(Some(version)),
+                };
                 self.fork_branch(principal, fork, name_rule, kind, context)
             }
             Record::ReplaceBranch(fork) => self.replace_branch(principal, fork, name_rule, context),
@@ -112,6 +116,9 @@ impl Tenant {
             }
             Record::ResetBranch { name, source, position } => {
                 self.reset_branch(principal, &name, &source, position, context)
+            }
+            Record::UpgradeBranch { name, source, head_lsn } => {
+                self.upgrade_branch(principal, &name, &source, head_lsn, context)
             }
             Record::ResetToParent { name } => {
                 let source = self.resolve_parent_name(principal, &name, context.rules_version)?;

@@ -209,6 +209,7 @@ impl StateMachine for PartitionMachine {
                     | Record::CreateOrphan { .. }
                     | Record::ResetBranch { .. }
                     | Record::ResetToParent { .. }
+                    | Record::UpgradeBranch { .. }
             )
     }
 

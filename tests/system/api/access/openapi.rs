@@ -96,7 +96,7 @@ async fn answer_every_operation_as_documented() {
 
         let response = route.send_request(&cluster.client, "acme", &tenant.token_id).await;
         let requires_postgres =
-            ["/logs", "/instance"].iter().any(|it| route.template.ends_with(it));
+            ["/logs", "/instance", "/upgrade"].iter().any(|it| route.template.ends_with(it));
         assert_eq!(response.status.is_success(), !requires_postgres, "{name}: {response:?}");
         let status = if requires_postgres { "default" } else { response.status.as_str() };
         let description = &operation["responses"][status];

@@ -75,6 +75,11 @@ const ROUTES: &[(&str, Caller, &str)] = &[
     ("GET /v1/tenants/{tenant}/branches/{branch}/database", Owner, ""),
     ("PUT /v1/tenants/{tenant}/branches/{branch}/database", Owner, ""),
     ("POST /v1/tenants/{tenant}/branches/{branch}/reset", Owner, r#"{"source": "main"}"#),
+    (
+        "POST /v1/tenants/{tenant}/branches/{branch}/upgrade",
+        Owner,
+        r#"{"source": "empty", "head_lsn": 1}"#,
+    ),
     ("DELETE /v1/tenants/{tenant}/branches/{branch}", Owner, ""),
     ("POST /v1/tenants/{tenant}/branches/{branch}/undelete", Owner, ""),
     ("PATCH /v1/tenants/{tenant}/branches/{branch}", Owner, r#"{"protected": true}"#),

@@ -73,6 +73,10 @@ pub struct PostgresImportOptions {
 }
 
 impl PostgresImportOptions {
+    pub(crate) fn with_database(name: &str, skip_row_check: bool) -> Self {
+        Self { database: Some(name.into()), skip_row_check, ..Self::default() }
+    }
+
     pub(crate) fn with_extension_versions(extension_versions: BTreeMap<String, String>) -> Self {
         Self { extension_versions, ..Self::default() }
     }

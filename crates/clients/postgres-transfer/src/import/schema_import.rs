@@ -31,7 +31,7 @@ pub async fn check_schema(
     check_source(api_client, url, options, open_source).await
 }
 
-/// `path` is an archive without rows, and `directives` are those of its name resolution. This first runs the
+/// `path` is an archive without rows, and `directives` are those of an export. This first runs the
 /// whole archive and rolls it back, so that no definition fails after hours of copying. `finish` runs last in the
 /// transaction that commits.
 pub async fn import_schema(
@@ -53,6 +53,7 @@ pub async fn import_schema(
             transaction.is_partial_dump = arguments == FIRST_SECTION;
             for line in directives.lines() {
                 transaction.name_resolution.parse_line(line.as_bytes())?;
+                transaction.extension_tables.parse_line(line.as_bytes())?;
             }
             run_archive(&mut transaction, &archive, target, &options.skipped_settings).await?;
             connection.client.batch_execute(last_sql).await.map_err(convert_error)

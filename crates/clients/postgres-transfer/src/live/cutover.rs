@@ -70,6 +70,16 @@ impl Attempt<'_> {
         Ok(())
     }
 
+    /// Ends the import of an upgrade. The caller must have locked the source's tables.
+    pub async fn finish_locked_import(&self, follower: &mut Follower<'_>) -> Result<()> {
+        follower.drain_source().await?;
+        let tables = Vec::from_iter(self.tables.iter().filter(|table| !table.is_followed));
+        if !tables.is_empty() {
+            self.copy_snapshot(&tables).await?;
+        }
+        Ok(())
+    }
+
     /// Undoes the effect of [`Self::stop_writes_and_cut_over`] on the source.
     pub async fn allow_writes(&self) -> Result<()> {
         // The transaction proves the claim, and delays another one.
@@ -91,10 +101,13 @@ impl Attempt<'_> {
         self.check_schema(&self.source).await?;
         let target = self.sessions.connect_to_target().await?;
         let target_snapshot_id = export_snapshot(&target).await?;
-        let comparison =
-            compare_tables(&self.sessions, &self.tables, &source_snapshot_id, &target_snapshot_id);
+        let is_upgrade = self.sessions.server.is_branch;
+        let tables = Vec::from_iter(self.tables.iter().filter(|it| it.is_followed || !is_upgrade));
+        let comparison = compare_tables(&self.sessions, &tables, &source_snapshot_id, async {
+            Ok(target_snapshot_id)
+        });
         follower.follow_during(comparison).await?;
-        self.report_message(&format!("All {} tables match", self.tables.len()));
+        self.report_message(&format!("All {} tables match", tables.len()));
         Ok(())
     }
 

@@ -18,7 +18,7 @@ use super::{
     progress::{Lag, Progress},
     replication::ChangeStream,
     row_writer::RowWriter,
-    schema_hashes::format_schema_change,
+    schema_hashes::SchemaChange,
     sequences::Sequences,
     slot::mark_position,
     state::format_position_update,
@@ -26,7 +26,12 @@ use super::{
 };
 use crate::session::convert_error;
 
+/// A batch waits this long for changes. With a backlog it lasts longer, because its first prefetch and its commit
+/// overlap with nothing.
 const BATCH_DURATION: Duration = Duration::from_millis(200);
+const MAX_BATCH_DURATION: Duration = Duration::from_secs(1);
+/// A transaction cannot prune its own versions of a row, so each further update of that row takes longer.
+const MAX_BATCH_TRANSACTIONS: u64 = 2_000;
 /// Without changes, the position is stored only this often, to let the source recycle its WAL.
 const IDLE_COMMIT_INTERVAL: Duration = Duration::from_secs(10);
 const REPORT_INTERVAL: Duration = Duration::from_secs(2);
@@ -77,12 +82,11 @@ impl<'a> Follower<'a> {
         });
         let (position, now) = (attempt.state.applied_lsn, Instant::now());
         let connection = attempt.sessions.connect_for_replication().await?;
-        let is_utf8 = attempt.sessions.encoding == "UTF8";
         Ok(Self {
             attempt,
             stream: connection.start_stream(slot_name, position).await?,
             deferred_message: None,
-            writer: RowWriter::create_writer(target, attempt.claim, is_utf8).await?,
+            writer: RowWriter::create_writer(&attempt.sessions, target, attempt.claim).await?,
             sequences: Sequences::list_sequences(&attempt.source).await?,
             tables: tables.collect(),
             position,
@@ -143,8 +147,13 @@ impl<'a> Follower<'a> {
     }
 
     async fn apply_batch(&mut self, end_lsn: u64) -> Result<()> {
-        let (mut batch, deadline) = (Batch::default(), Instant::now() + BATCH_DURATION);
-        while batch.transaction.is_some() || (self.position < end_lsn && Instant::now() < deadline)
+        let (mut batch, start_time) = (Batch::default(), Instant::now());
+        let (deadline, max_count) =
+            (start_time + BATCH_DURATION, self.transaction_count + MAX_BATCH_TRANSACTIONS);
+        while batch.transaction.is_some()
+            || (self.position < end_lsn
+                && self.transaction_count < max_count
+                && start_time.elapsed() < MAX_BATCH_DURATION)
         {
             let message = match self.deferred_message.take() {
                 Some(message) => message,
@@ -175,7 +184,7 @@ impl<'a> Follower<'a> {
             let (commit_lsn, has_changes) =
                 batch.transaction.as_mut().context("the source sent a change without Begin")?;
             let &(table, snapshot_lsn) = (self.tables.get(&table_id))
-                .with_context(|| format_schema_change("the publication"))?;
+                .ok_or_else(|| SchemaChange("the publication".into()))?;
             *has_changes |= *commit_lsn >= snapshot_lsn;
             anyhow::Ok((*commit_lsn >= snapshot_lsn).then_some(table))
         };
@@ -198,7 +207,7 @@ impl<'a> Follower<'a> {
                 if let Some((table, _)) = self.tables.get(&table_id) {
                     ensure!(
                         table.matches_relation(has_full_identity, &columns),
-                        format_schema_change(&format!("relation {}", table.name))
+                        SchemaChange(format!("relation {}", table.name))
                     );
                 }
             }

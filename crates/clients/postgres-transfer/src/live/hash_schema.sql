@@ -36,6 +36,7 @@ relations AS (
     UNION ALL SELECT 'the text search dictionaries', part::text FROM pg_ts_dict AS part WHERE oid >= 16384
     UNION ALL SELECT 'the event triggers', part::text FROM pg_event_trigger AS part
     UNION ALL SELECT 'the default privileges', part::text FROM pg_default_acl AS part
+    UNION ALL SELECT 'the comments', ROW(objsubid, description)::text FROM pg_description WHERE objoid >= 16384
     UNION ALL SELECT 'the large objects', '' WHERE EXISTS (SELECT FROM pg_largeobject_metadata)
 )
 SELECT coalesce(json_object_agg(description, hash), '{}')::text FROM (

@@ -16,7 +16,6 @@ use super::{
     table_copy::{TableCopy, compare_tables},
     tables::Table,
 };
-use crate::session::convert_error;
 
 const COPY_REPORT_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -24,24 +23,7 @@ impl Attempt<'_> {
     /// Copies one snapshot. An attempt that ends before all rows are copied leaves none to the next.
     pub async fn copy_once(&self) -> Result<()> {
         if self.state.stage == Stage::Copying {
-            let snapshot_id = &export_snapshot(&self.source).await?;
-            self.check_schema(&self.source).await?;
-            self.copy_tables(&Vec::from_iter(&self.tables), snapshot_id, None).await?;
-            let sql = "SELECT FROM pg_largeobject_metadata LIMIT 1";
-            if self.source.execute(sql, &[]).await.map_err(convert_error)? > 0 {
-                self.report_message("Copying the large objects");
-                self.copy_large_objects(snapshot_id).await?;
-            }
-            if !self.skips_row_check {
-                self.report_message("Comparing the tables");
-                let target_snapshot_id = export_snapshot(&self.target).await?;
-                compare_tables(&self.sessions, &self.tables, snapshot_id, &target_snapshot_id)
-                    .await?;
-                commit_with(&self.target, "").await?;
-            }
-            commit_with(&self.source, "").await?;
-            // A table's column may have been altered before its copy locked it.
-            self.check_schema(&self.source).await?;
+            self.copy_snapshot(&Vec::from_iter(&self.tables)).await?;
             self.claim.begin_transaction(&self.target).await?;
             let mut sequences = Sequences::list_sequences(&self.source).await?;
             sequences.copy_values(&self.source, &self.target).await?;
@@ -49,6 +31,28 @@ impl Attempt<'_> {
         }
         self.build_indexes().await?;
         self.finish_schema(&format_stage_update(Stage::Finished)).await
+    }
+
+    /// Copies and compares `tables` in a new snapshot. Unless this is an upgrade, it adds the large objects.
+    pub async fn copy_snapshot(&self, tables: &[&Table]) -> Result<()> {
+        let snapshot_id = &*export_snapshot(&self.source).await?;
+        self.check_schema(&self.source).await?;
+        let copy = async {
+            self.copy_tables(tables, snapshot_id, None).await?;
+            if !self.sessions.server.is_branch {
+                let source = (&self.source, snapshot_id);
+                self.sessions.copy_large_objects(source, &self.target, Some(self.claim)).await?;
+            }
+            export_snapshot(&self.target).await
+        };
+        match self.skips_row_check {
+            true => drop(copy.await?),
+            false => compare_tables(&self.sessions, tables, snapshot_id, copy).await?,
+        }
+        commit_with(&self.target, "").await?;
+        commit_with(&self.source, "").await?;
+        // A table's column may have been altered before its copy locked it.
+        self.check_schema(&self.source).await
     }
 
     /// Creates the slot, or verifies that it continues where the branch ends.
@@ -59,9 +63,8 @@ impl Attempt<'_> {
         self.report_message(&format!(
             "Creating replication slot {slot_name}, which waits for the source's open transactions"
         ));
-        let version = self.sessions.source_version;
         self.state.applied_lsn =
-            create_slot(&self.source, slot_name, &self.tables, version).await?;
+            create_slot(&self.sessions, &self.source, slot_name, &self.tables).await?;
         let sql = format_position_update(self.state.applied_lsn);
         self.claim.run_transaction(&self.target, &sql).await
     }

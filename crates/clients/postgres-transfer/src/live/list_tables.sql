@@ -3,6 +3,7 @@ SELECT json_build_object(
     'id', class.oid::bigint,
     'name', format('%I.%I', nspname, relname),
     'extension_filter', extension_filter,
+    'is_followed', table_id IS NULL,
     'has_full_identity', relreplident = 'f',
     'columns', ARRAY(
         SELECT json_build_object(
@@ -33,4 +34,4 @@ FROM pg_class AS class JOIN pg_namespace ON pg_namespace.oid = relnamespace
 WHERE relkind = 'r' AND relpersistence <> 't' AND class.oid >= 16384 AND nspname <> 'information_schema'
     AND (table_id IS NOT NULL
         OR NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (class.tableoid, class.oid, 'e')))
-ORDER BY relpages DESC, class.oid
+ORDER BY relpages, class.oid

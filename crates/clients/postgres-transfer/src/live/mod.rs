@@ -9,6 +9,7 @@ mod cutover;
 mod follower;
 mod initial_copy;
 mod pgoutput;
+mod prefetch;
 mod preparation;
 mod progress;
 mod replication;
@@ -26,6 +27,8 @@ mod state;
 mod table_copy;
 mod tables;
 mod tls;
+mod upgrade;
+mod write_pause;
 
 use std::{future::pending, time::Duration};
 
@@ -38,6 +41,7 @@ use tokio_postgres::Client;
 use self::{
     attempt::Attempt,
     retry::is_transient,
+    schema_hashes::SchemaChange,
     sessions::Sessions,
     slot::drop_slot,
     state::{Stage, State},
@@ -46,6 +50,7 @@ use self::{
 pub use self::{
     progress::{Lag, Progress},
     source_server::{SourceServer, split_password},
+    upgrade::BranchUpgrade,
 };
 use crate::{
     export::select_database,
@@ -68,11 +73,22 @@ pub enum LiveImportMode {
     },
     /// Removes the slot and the progress, and keeps the rows.
     Cancel,
+    /// Creates the tables. With `follows`, it also copies them and catches up.
+    PrepareUpgrade {
+        follows: bool,
+    },
+    /// Completes the tables, which the caller has locked on the source. It makes only one attempt.
+    FinishUpgrade {
+        follows: bool,
+    },
 }
 
 impl LiveImportMode {
     fn uses_slot(self) -> bool {
-        self != Self::Copy
+        match self {
+            Self::PrepareUpgrade { follows } | Self::FinishUpgrade { follows } => follows,
+            _ => self != Self::Copy,
+        }
     }
 }
 
@@ -119,9 +135,10 @@ impl LiveImport<'_> {
     pub async fn run_import(&self) -> Result<()> {
         let mut signals = SignalListener::new()?;
         let mut run = Run { process_id: rand::random(), ..Run::default() };
+        let may_retry = !matches!(self.mode, LiveImportMode::FinishUpgrade { .. });
         let error = loop {
             let error = match self.run_attempt(&mut run, &mut signals).await {
-                Err(error) if run.has_connected && is_transient(&error) => error,
+                Err(error) if may_retry && run.has_connected && is_transient(&error) => error,
                 Err(error) => break error,
                 Ok(()) => return Ok(()),
             };
@@ -134,7 +151,17 @@ impl LiveImport<'_> {
                 break error;
             }
         };
-        let Some(slot_name) = run.slot_name else { return Err(error) };
+        let error = match (error.is::<SchemaChange>(), self.server.is_branch) {
+            (false, _) => error,
+            (true, true) => anyhow!("{error:#}\nhint: repeat the command between migrations"),
+            (true, false) => anyhow!(
+                "{error:#}\nhint: if these objects are new, drop them and repeat the command; otherwise \
+                 pass --cancel, and import into an empty database again"
+            ),
+        };
+        let Some(slot_name) = run.slot_name.filter(|_| !self.server.is_branch) else {
+            return Err(error);
+        };
         Err(anyhow!(
             "{error:#}\nnote: the source retains WAL for slot {slot_name} until a cutover or --cancel; \
              the same command resumes the import"
@@ -208,8 +235,12 @@ impl LiveImport<'_> {
         let (claim, state) = state.claim_import(&target, run.process_id, !run.has_claimed).await?;
         run.has_claimed = true;
         sessions.select_encoding(&target).await?;
+        let mut tables = list_tables(&source, &sessions.encoding).await?;
+        for table in &mut tables {
+            table.is_followed &= !state.plan.unfollowed_ids.contains(&table.id);
+        }
         let mut attempt = Attempt {
-            tables: list_tables(&source, &sessions.encoding).await?,
+            tables,
             sessions,
             source,
             target,
@@ -218,6 +249,7 @@ impl LiveImport<'_> {
             skips_row_check: self.options.skip_row_check,
             report_progress: self.report_progress,
         };
+        let is_preparation = matches!(self.mode, LiveImportMode::PrepareUpgrade { .. });
         let is_cutover = matches!(self.mode, LiveImportMode::Cutover { .. });
         if attempt.state.stage == Stage::Draining && !is_cutover {
             attempt.allow_writes().await?;
@@ -226,11 +258,15 @@ impl LiveImport<'_> {
             attempt.check_schema(&attempt.source).await?;
             match &run.slot_name {
                 Some(slot_name) => self.follow_source(&mut attempt, slot_name).await?,
+                None if is_preparation => {}
                 None => attempt.copy_once().await?,
             }
         }
+        if is_preparation {
+            return Ok(());
+        }
         if let Some(slot_name) = run.slot_name.clone()
-            && !drop_slot(&attempt.source, &slot_name).await?
+            && !drop_slot(&attempt.sessions, &attempt.source, &slot_name).await?
         {
             self.report_message(&format!("warning: this server has no slot {slot_name}"));
         }
@@ -261,10 +297,16 @@ impl LiveImport<'_> {
         let follow = async {
             let session = attempt.sessions.connect_to_target().await?;
             let follower = &mut attempt.start_following(slot_name, &session).await?;
-            self.report_message("Following the source; the branch can be forked");
+            if !self.server.is_branch {
+                self.report_message("Following the source; the branch can be forked");
+            }
             match self.mode {
                 LiveImportMode::Cutover { stops_writes: false } => attempt.cut_over(follower).await,
                 LiveImportMode::Cutover { .. } => attempt.stop_writes_and_cut_over(follower).await,
+                LiveImportMode::PrepareUpgrade { .. } => attempt.prepare_cutover(follower).await,
+                LiveImportMode::FinishUpgrade { .. } => {
+                    attempt.finish_locked_import(follower).await
+                }
                 _ => follower.follow_during(pending()).await,
             }
         };

@@ -116,9 +116,20 @@ impl ReplicationConnection {
     /// LSN. The snapshot can be imported until this connection closes.
     pub async fn export_snapshot(&mut self) -> Result<(String, u64)> {
         let name = format!("pagefork_snapshot_{:016x}", rand::random::<u64>());
-        let command =
-            format!("CREATE_REPLICATION_SLOT {name} TEMPORARY LOGICAL pgoutput EXPORT_SNAPSHOT");
-        let values = self.run_command(&command).await?;
+        self.run_slot_creation(&format!("{name} TEMPORARY LOGICAL pgoutput EXPORT_SNAPSHOT")).await
+    }
+
+    /// Returns the position from which the slot has the changes.
+    pub async fn create_slot(&mut self, name: &str) -> Result<u64> {
+        Ok(self.run_slot_creation(&format!("{name} LOGICAL pgoutput NOEXPORT_SNAPSHOT")).await?.1)
+    }
+
+    pub async fn drop_slot(&mut self, name: &str) -> Result<()> {
+        self.run_command(&format!("DROP_REPLICATION_SLOT {name}")).await.map(drop)
+    }
+
+    async fn run_slot_creation(&mut self, arguments: &str) -> Result<(String, u64)> {
+        let values = self.run_command(&format!("CREATE_REPLICATION_SLOT {arguments}")).await?;
         let [_, lsn, snapshot_id, ..] = &values[..] else {
             return Err(anyhow!("CREATE_REPLICATION_SLOT returned {values:?}"));
         };

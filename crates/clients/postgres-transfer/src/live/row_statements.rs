@@ -143,6 +143,41 @@ impl Table {
         )
     }
 
+    /// Returns a row of `VALUES` with the key that `change` affects, or `None` if the table has no key.
+    pub fn format_key(&self, change: &RowChange, is_utf8: bool) -> Option<String> {
+        let (RowChange::Update { old_row: Some(row), .. }
+        | RowChange::Update { new_row: row, .. }
+        | RowChange::Insert { new_row: row }
+        | RowChange::Delete { old_row: row }) = change;
+        let mut sql = String::new();
+        for (index, column) in
+            self.list_published_columns().filter(|it| it.1.key_operator.is_some())
+        {
+            let Value::Text(bytes) = row.get(index)? else { return None };
+            sql.push(if sql.is_empty() { '(' } else { ',' });
+            append_literal(&mut sql, bytes, is_utf8).ok()?;
+            sql.extend(["::", &column.type_name]);
+        }
+        (!sql.is_empty()).then(|| sql + ")")
+    }
+
+    /// Returns a query that reads the index and heap pages of `keys`.
+    pub fn format_lookup(&self, keys: &[&str]) -> String {
+        let columns =
+            self.columns.iter().filter_map(|it| Some((&it.name, it.key_operator.as_ref()?)));
+        let conditions = (columns.zip(1..)).map(|((name, operator), number)| {
+            format!("stored.{name} {operator} keys.column{number}")
+        });
+        // The lateral subquery fixes the order of the join, and `xmin` rules out an index-only scan.
+        format!(
+            "SELECT count(version) FROM (VALUES {}) AS keys,
+                LATERAL (SELECT xmin AS version FROM ONLY {} AS stored WHERE {} LIMIT 1) AS versions;",
+            keys.join(","),
+            self.name,
+            Vec::from_iter(conditions).join(" AND ")
+        )
+    }
+
     /// Appends what follows the name in `EXECUTE`.
     pub fn append_arguments(
         &self,

@@ -6,7 +6,11 @@ use anyhow::{Context, Result, ensure};
 use tokio::process::Command;
 use tokio_postgres::{Client, types::Type};
 
-use super::{attempt::Attempt, sessions::Sessions, state::commit_with};
+use super::{
+    attempt::Attempt,
+    sessions::Sessions,
+    state::{Claim, commit_with},
+};
 use crate::{
     export::create_tool_command,
     import::{DUMP_HEADER, DUMP_TRAILER, ImportConnection, ImportTransaction, run_script},
@@ -36,7 +40,8 @@ async fn read_output(command: &mut Command, name: &str) -> Result<Vec<u8>> {
 pub async fn dump_schema(sessions: &Sessions<'_>, path: &Path) -> Result<()> {
     let mut command = create_dump_command(sessions);
     command.args(["--format=custom", "--section=pre-data", "--section=post-data", "--no-sync"]);
-    command.args(["--no-blobs", "--no-publications", "--no-subscriptions", "--file"]).arg(path);
+    command.args((!sessions.server.is_branch).then_some("--no-publications"));
+    command.args(["--no-blobs", "--no-subscriptions", "--file"]).arg(path);
     read_output(&mut command, "pg_dump").await.map(drop)
 }
 
@@ -82,7 +87,7 @@ impl Attempt<'_> {
         let index_scripts = Vec::from_iter(scripts.split_off(&(FINAL_SCRIPT_ID + 1)));
         self.report_message(&format!("Building {} indexes", index_scripts.len()));
         let run_worker = async |index_scripts: &mut dyn Iterator<Item = (i32, Vec<u8>)>| {
-            let connection = self.connect_for_scripts().await?;
+            let connection = self.sessions.connect_for_scripts().await?;
             let mut transaction = ImportTransaction::begin_partial_dump(&connection).await?;
             run_script(&mut transaction, &scripts[&PREAMBLE_ID][..]).await?;
             commit_with(&connection.client, "").await?;
@@ -103,7 +108,7 @@ impl Attempt<'_> {
         self.report_message("Analyzing the tables, and adding foreign keys and triggers");
         self.target.batch_execute("ANALYZE").await.map_err(convert_error)?;
         let scripts = self.read_scripts().await?;
-        let connection = self.connect_for_scripts().await?;
+        let connection = self.sessions.connect_for_scripts().await?;
         let mut transaction = ImportTransaction::begin_partial_dump(&connection).await?;
         self.claim.check_claim(&connection.client).await?;
         run_script(&mut transaction, &scripts[&PREAMBLE_ID][..]).await?;
@@ -112,36 +117,51 @@ impl Attempt<'_> {
         commit_with(&connection.client, last_sql).await
     }
 
-    /// Replaces the branch's large objects with those of the snapshot `snapshot_id`.
-    pub async fn copy_large_objects(&self, snapshot_id: &str) -> Result<()> {
+    async fn read_scripts(&self) -> Result<BTreeMap<i32, Vec<u8>>> {
+        let rows = self.target.query("SELECT id, script FROM pagefork_import.scripts", &[]).await;
+        Ok(rows.map_err(convert_error)?.iter().map(|row| (row.get(0), row.get(1))).collect())
+    }
+}
+
+impl Sessions<'_> {
+    /// Replaces the large objects of `target` with those that `source` sees. That session must be in the
+    /// transaction that has exported `snapshot_id`.
+    pub async fn copy_large_objects(
+        &self,
+        (source, snapshot_id): (&Client, &str),
+        target: &Client,
+        claim: Option<Claim>,
+    ) -> Result<()> {
+        const FIND_OBJECT: &str = "SELECT FROM pg_largeobject_metadata LIMIT 1";
+        // Each takes a lock.
         const REMOVE_OBJECTS: &str =
-            "SELECT pg_catalog.lo_unlink(oid) FROM pg_catalog.pg_largeobject_metadata LIMIT 1000";
-        let connection = self.connect_for_scripts().await?;
-        let mut object_count = 1;
-        while object_count > 0 {
-            self.claim.begin_transaction(&self.target).await?;
-            object_count = self.target.execute(REMOVE_OBJECTS, &[]).await.map_err(convert_error)?;
-            commit_with(&self.target, "").await?;
+            "SELECT lo_unlink(oid) FROM pg_largeobject_metadata LIMIT 1000";
+        let check_claim = async |client| match claim {
+            Some(claim) => claim.check_claim(client).await,
+            None => Ok(()),
+        };
+        while target.execute(FIND_OBJECT, &[]).await.map_err(convert_error)? > 0 {
+            target.batch_execute("BEGIN").await.map_err(convert_error)?;
+            check_claim(target).await?;
+            commit_with(target, REMOVE_OBJECTS).await?;
         }
-        let mut command = create_dump_command(&self.sessions);
+        if source.execute(FIND_OBJECT, &[]).await.map_err(convert_error)? == 0 {
+            return Ok(());
+        }
+        let mut command = create_dump_command(self);
         command.args(["--data-only", "--blobs", "--exclude-schema=*"]);
         command.arg(format!("--snapshot={snapshot_id}")).stdout(Stdio::piped());
         let mut child = command.spawn().context("cannot run pg_dump")?;
+        let connection = self.connect_for_scripts().await?;
         let mut transaction = ImportTransaction::begin_partial_dump(&connection).await?;
-        self.claim.check_claim(&connection.client).await?;
+        check_claim(&connection.client).await?;
         run_script(&mut transaction, child.stdout.take().expect("it is piped")).await?;
         ensure!(child.wait().await?.success(), "pg_dump cannot read the large objects");
         commit_with(&connection.client, "").await
     }
 
-    async fn read_scripts(&self) -> Result<BTreeMap<i32, Vec<u8>>> {
-        let rows = self.target.query("SELECT id, script FROM pagefork_import.scripts", &[]).await;
-        Ok(rows.map_err(convert_error)?.iter().map(|row| (row.get(0), row.get(1))).collect())
-    }
-
     async fn connect_for_scripts(&self) -> Result<ImportConnection> {
-        let Sessions { api_client, target_url, .. } = self.sessions;
-        let connection = ImportConnection::connect(api_client, target_url).await?;
+        let connection = ImportConnection::connect(self.api_client, self.target_url).await?;
         enable_writes(&connection.client).await.map(|()| connection)
     }
 }

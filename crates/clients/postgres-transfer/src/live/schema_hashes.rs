@@ -1,6 +1,6 @@
 //! Detects a change of the source's schema.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, fmt};
 
 use anyhow::{Result, ensure};
 use tokio_postgres::Client;
@@ -16,14 +16,18 @@ pub async fn hash_schema(source: &Client) -> Result<String> {
 pub fn check_schema_hashes(hashes: &str, expected_hashes: &str) -> Result<()> {
     let parse_hashes = serde_json::from_str::<BTreeMap<String, String>>;
     let names = list_differing_keys(&parse_hashes(hashes)?, &parse_hashes(expected_hashes)?);
-    ensure!(names.is_empty(), format_schema_change(&names));
+    ensure!(names.is_empty(), SchemaChange(names));
     Ok(())
 }
 
-pub fn format_schema_change(names: &str) -> String {
-    format!(
-        "the source's schema has changed, and an import cannot follow DDL: {names:.500}\n\
-         hint: if these objects are new, drop them and repeat the command; otherwise pass --cancel, and \
-         import into an empty database again"
-    )
+/// It has the descriptions of the objects that have changed.
+#[derive(Debug)]
+pub struct SchemaChange(pub String);
+
+impl fmt::Display for SchemaChange {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "the schema has changed, and the copy cannot follow DDL: {:.500}", self.0)
+    }
 }
+
+impl std::error::Error for SchemaChange {}

@@ -16,6 +16,8 @@ const SET_VALUES: &str = "SELECT pg_catalog.count(pg_catalog.setval(name::pg_cat
 
 pub struct Sequences {
     names: Vec<String>,
+    /// Whether a copy also skips the values that the source can return without writing WAL.
+    pub skips_logged_values: bool,
     /// For each name, the `last_value` and `is_called` that the branch was last given.
     values: Vec<Option<(i64, bool)>>,
 }
@@ -24,7 +26,7 @@ impl Sequences {
     pub async fn list_sequences(source: &Client) -> Result<Self> {
         let names: Vec<_> =
             source.query_scalar(LIST_SEQUENCES, &[]).await.map_err(convert_error)?;
-        Ok(Self { values: vec![None; names.len()], names })
+        Ok(Self { values: vec![None; names.len()], names, skips_logged_values: false })
     }
 
     /// Sets those sequences of `target` whose value in `source` has changed since the last call.
@@ -32,8 +34,13 @@ impl Sequences {
         let (mut changed_names, mut values, mut flags) = (Vec::new(), Vec::new(), Vec::new());
         let chunks = self.names.chunks(SEQUENCES_PER_REQUEST);
         for (names, copied_values) in chunks.zip(self.values.chunks_mut(SEQUENCES_PER_REQUEST)) {
-            let queries =
-                names.iter().map(|name| format!("SELECT last_value, is_called FROM {name};"));
+            let queries = names.iter().map(|name| match self.skips_logged_values {
+                false => format!("SELECT last_value, is_called FROM {name};"),
+                true => format!(
+                    "SELECT least(greatest(last_value + log_cnt::numeric * seqincrement, seqmin), seqmax), is_called
+                    FROM {name} AS sequence JOIN pg_sequence ON seqrelid = sequence.tableoid;"
+                ),
+            });
             let messages = source.simple_query(&String::from_iter(queries)).await;
             let rows = messages.map_err(convert_error)?.into_iter().filter_map(|it| match it {
                 SimpleQueryMessage::Row(row) => Some(row),

@@ -6,34 +6,46 @@ use anyhow::{Context, Result, ensure};
 use tokio::time;
 use tokio_postgres::{Client, types::PgLsn};
 
-use super::tables::Table;
+use super::{sessions::Sessions, tables::Table};
 use crate::session::convert_error;
 
+/// Only an owner can publish a table, and on version 15 `postgres` is no member of the roles that it creates.
+const LIST_OTHER_OWNERS: &str =
+    "SELECT string_agg(DISTINCT relowner::regrole::text, ', ') FROM pg_class
+    WHERE relkind = 'r' AND relowner >= 16384 AND NOT pg_has_role(relowner, 'USAGE')";
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Replaces what an interrupted call has left. Returns the position from which the slot has the changes.
 pub async fn create_slot(
+    sessions: &Sessions<'_>,
     source: &Client,
     name: &str,
     tables: &[Table],
-    major_version: u8,
 ) -> Result<u64> {
-    drop_slot(source, name).await?;
-    let tables = tables.iter().filter(|table| table.extension_filter.is_none());
+    drop_slot(sessions, source, name).await?;
+    let tables = tables.iter().filter(|table| table.is_followed);
     let list = Vec::from_iter(tables.map(|table| format!("ONLY {}", table.name))).join(", ");
     let keywords = if list.is_empty() { "" } else { "FOR TABLE" };
     // Without it, version 18 refuses updates of a table with REPLICA IDENTITY FULL and such a column.
-    let options =
-        if major_version >= 18 { "WITH (publish_generated_columns = stored)" } else { "" };
-    let sql = format!("CREATE PUBLICATION {name} {keywords} {list} {options}");
+    let options = if sessions.source_version >= 18 {
+        "WITH (publish_generated_columns = stored)"
+    } else {
+        ""
+    };
+    let mut sql = format!("CREATE PUBLICATION {name} {keywords} {list} {options}");
+    if sessions.server.is_branch {
+        let owners = source.query_one_scalar::<Option<String>, _>(LIST_OTHER_OWNERS, &[]).await;
+        if let Some(owners) = owners.map_err(convert_error)? {
+            sql =
+                format!("GRANT {owners} TO SESSION_USER; {sql}; REVOKE {owners} FROM SESSION_USER");
+        }
+    }
     source
         .batch_execute(&sql)
         .await
         .map_err(convert_error)
         .context("cannot create a publication")?;
-    let sql = "SELECT lsn FROM pg_create_logical_replication_slot($1, 'pgoutput')";
-    let lsn = source.query_one_scalar::<PgLsn, _>(sql, &[&name]).await;
-    Ok(lsn.map_err(convert_error).context("cannot create a replication slot")?.into())
+    sessions.connect_for_replication().await?.create_slot(name).await
 }
 
 /// Fails unless the slot still has each transaction from `applied_lsn` on. A server would silently skip to
@@ -64,11 +76,13 @@ async fn release_slot(source: &Client, name: &str) -> Result<()> {
 }
 
 /// Returns whether the slot existed.
-pub async fn drop_slot(source: &Client, name: &str) -> Result<bool> {
-    const DROP_SLOT: &str =
-        "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1";
+pub async fn drop_slot(sessions: &Sessions<'_>, source: &Client, name: &str) -> Result<bool> {
+    const FIND_SLOT: &str = "SELECT FROM pg_replication_slots WHERE slot_name = $1";
     release_slot(source, name).await?;
-    let slot_count = source.execute(DROP_SLOT, &[&name]).await.map_err(convert_error)?;
+    let slot_count = source.execute(FIND_SLOT, &[&name]).await.map_err(convert_error)?;
+    if slot_count > 0 {
+        sessions.connect_for_replication().await?.drop_slot(name).await?;
+    }
     let sql = format!("DROP PUBLICATION IF EXISTS {name}");
     source.batch_execute(&sql).await.map_err(convert_error)?;
     Ok(slot_count > 0)

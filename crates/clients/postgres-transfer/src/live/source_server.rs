@@ -5,7 +5,7 @@
 use std::{collections::BTreeMap, env, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
-use pagefork_sdk::encode_path_segment;
+use pagefork_sdk::{ApiClient, encode_path_segment};
 use percent_encoding::percent_decode_str;
 use tokio::process::Command;
 use tokio_postgres::{Client, Config, config::Host};
@@ -23,6 +23,8 @@ pub struct SourceServer {
     pub(super) tls_connector: MakeRustlsConnect,
     /// It has no password.
     libpq_url: String,
+    /// Whether it is a branch that is being upgraded.
+    pub(super) is_branch: bool,
 }
 
 /// Returns `url` without its password, and that password.
@@ -106,7 +108,23 @@ impl SourceServer {
         }
         config.application_name(APPLICATION_NAME).connect_timeout(NETWORK_TIMEOUT);
         config.keepalives_idle(NETWORK_TIMEOUT).keepalives_interval(NETWORK_TIMEOUT / 3);
-        Ok(Self { config, tls_connector, libpq_url })
+        Ok(Self { config, tls_connector, libpq_url, is_branch: false })
+    }
+
+    /// Connects to a branch's `url` with the token and the trusted certificates of `api_client`.
+    pub(super) fn from_branch_url(api_client: &ApiClient, url: &str) -> Result<Self> {
+        let (base, mut parameters) = parse_url(url)?;
+        if api_client.get_url().starts_with("https://") {
+            parameters.insert("sslmode".into(), "verify-full".into());
+        }
+        if let Some(path) = api_client.find_libpq_ca_file().filter(|_| !parameters.is_empty()) {
+            parameters.insert("sslrootcert".into(), path.display().to_string());
+        }
+        let token = String::from_utf8_lossy(api_client.get_token()).into_owned();
+        Ok(Self {
+            is_branch: true,
+            ..Self::parse_url(&format_url(&base, &parameters), Some(token))?
+        })
     }
 
     pub(super) async fn connect(&self) -> Result<Client> {
@@ -125,6 +143,8 @@ impl SourceServer {
         }
         let password = self.config.get_password().map(String::from_utf8_lossy);
         command.envs(password.map(|password| ("PGPASSWORD", password.into_owned())));
+        // Only such a session can read the large objects of every role.
+        command.envs(self.is_branch.then_some(("PGOPTIONS", "-c pagefork.read_only=on")));
         command.arg("--no-password").arg(format!("--dbname={}", self.libpq_url));
         command
     }

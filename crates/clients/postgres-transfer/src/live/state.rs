@@ -34,6 +34,8 @@ pub struct Plan {
     pub slot_name: Option<String>,
     /// The result of `hash_schema.sql` for the imported schema.
     pub schema_hashes: String,
+    /// The source's tables that an upgrade cannot follow.
+    pub unfollowed_ids: Vec<u32>,
 }
 
 impl Plan {
@@ -83,8 +85,16 @@ impl State {
         let stages =
             [Stage::Copying, Stage::Indexing, Stage::Following, Stage::Draining, Stage::Finished];
         let stage = stages.into_iter().find(|&stage| stage as i16 == row.get::<_, i16>(1));
+        let plan: Plan = serde_json::from_str(row.try_get(0)?)?;
+        // Any writer of the branch can change it, and it becomes part of the source's statements.
+        let mut name_bytes = plan.slot_name.iter().flat_map(|name| name.bytes());
+        ensure!(
+            name_bytes.all(|byte| byte.is_ascii_alphanumeric() || byte == b'_')
+                && plan.slot_name.as_ref().is_none_or(|name| name.starts_with("pagefork_")),
+            "pagefork_import.state has an invalid slot_name"
+        );
         Ok(Some(Self {
-            plan: serde_json::from_str(row.try_get(0)?)?,
+            plan,
             stage: stage.context("pagefork_import.state has an unknown stage")?,
             applied_lsn: row.try_get::<_, i64>(2)? as u64,
             process_id: row.try_get(3)?,

@@ -15,7 +15,7 @@ use tokio_postgres::{Client, types::Type};
 use super::{
     sessions::{Sessions, import_snapshot},
     state::{Claim, commit_with},
-    tables::{Table, TableRange, join_names, split_tables},
+    tables::{Table, TableRange, format_truncation, join_names, split_tables},
 };
 use crate::{name_resolution::list_differing_keys, session::convert_error};
 
@@ -45,10 +45,12 @@ async fn read_table<T>(
     let lock_sql = format!("SAVEPOINT read_table; LOCK ONLY {} IN ACCESS SHARE MODE", table.name);
     client.batch_execute(&lock_sql).await.map_err(convert_error)?;
     let row_count = client.execute_typed(HAS_SAME_FILE, &[(&table.name, Type::TEXT)]).await;
-    ensure!(row_count.map_err(convert_error)? == 1, StaleSnapshot(table.name.clone()));
-    let result = read.await?;
+    let result = match row_count.map_err(convert_error)? {
+        1 => Ok(read.await?),
+        _ => Err(StaleSnapshot(table.name.clone()).into()),
+    };
     let end_sql = "ROLLBACK TO read_table; RELEASE read_table";
-    client.batch_execute(end_sql).await.map_err(convert_error).map(|()| result)
+    client.batch_execute(end_sql).await.map_err(convert_error).and(result)
 }
 
 pub struct TableCopy<'a> {
@@ -74,6 +76,7 @@ impl TableCopy<'_> {
         let mut range_counts = HashMap::<u32, usize>::new();
         ranges.iter().for_each(|range| *range_counts.entry(range.table.id).or_default() += 1);
         let remaining_range_counts = RefCell::new(range_counts);
+        let stale_error = Cell::new(None);
         let run_worker = async |ranges: &mut dyn Iterator<Item = TableRange<'_>>| {
             let (source, target) = tokio::try_join!(
                 self.sessions.read_source(self.snapshot_id),
@@ -81,8 +84,17 @@ impl TableCopy<'_> {
             )?;
             for range @ TableRange { table, .. } in ranges {
                 self.claim.begin_transaction(&target).await?;
-                (read_table(&source, table, self.copy_range(&source, &target, &range)).await)
-                    .with_context(|| format!("cannot copy table {}", table.name))?;
+                match read_table(&source, table, self.copy_range(&source, &target, &range)).await {
+                    // The other tables are kept, so that the next snapshot reaches this one sooner.
+                    Err(error) if error.is::<StaleSnapshot>() && self.snapshot_lsn.is_some() => {
+                        stale_error.set(Some(error));
+                        commit_with(&target, "").await?;
+                        continue;
+                    }
+                    result => {
+                        result.with_context(|| format!("cannot copy table {}", table.name))?
+                    }
+                }
                 // The record must not precede the commit of another range.
                 let is_last = || remaining_range_counts.borrow()[&table.id] == 1;
                 if is_last() {
@@ -102,7 +114,8 @@ impl TableCopy<'_> {
             }
             Ok(())
         };
-        self.sessions.run_workers(ranges, run_worker).await
+        self.sessions.run_workers(ranges, run_worker).await?;
+        stale_error.take().map_or(Ok(()), Err)
     }
 
     fn format_record(&self, table: &Table) -> String {
@@ -126,7 +139,7 @@ impl TableCopy<'_> {
                 Table { name, extension_filter: Some(filter), .. } => {
                     format!("DELETE FROM ONLY {name} {filter}")
                 }
-                Table { name, .. } => format!("TRUNCATE ONLY {name}"),
+                Table { name, .. } => format_truncation(target, &[name]).await?,
             };
             self.claim.run_transaction(target, &sql).await?;
         }
@@ -162,20 +175,25 @@ impl TableCopy<'_> {
     }
 }
 
-/// Fails unless `tables` have the same rows in two exported snapshots.
+/// Fails unless `tables` have the same rows in two exported snapshots. It reads the source's at once, also while
+/// `export_target_snapshot` still copies them.
 pub async fn compare_tables(
     sessions: &Sessions<'_>,
-    tables: &[Table],
+    tables: &[&Table],
     source_snapshot_id: &str,
-    target_snapshot_id: &str,
+    export_target_snapshot: impl Future<Output = Result<String>>,
 ) -> Result<()> {
-    let read_target = async || {
-        let target = sessions.connect_to_target().await?;
-        import_snapshot(&target, target_snapshot_id).await.map(|()| target)
+    let hash_target = async {
+        let snapshot_id = export_target_snapshot.await?;
+        let read_target = async || {
+            let target = sessions.connect_to_target().await?;
+            import_snapshot(&target, &snapshot_id).await.map(|()| target)
+        };
+        hash_tables(sessions, tables, read_target).await
     };
     let (expected_hashes, hashes) = tokio::try_join!(
         hash_tables(sessions, tables, async || sessions.read_source(source_snapshot_id).await),
-        hash_tables(sessions, tables, read_target)
+        hash_target
     )?;
     let names = list_differing_keys(&hashes, &expected_hashes);
     ensure!(
@@ -190,10 +208,10 @@ pub async fn compare_tables(
 /// Returns each table's row count and the sum of its rows' hashes.
 async fn hash_tables(
     sessions: &Sessions<'_>,
-    tables: &[Table],
+    tables: &[&Table],
     connect: impl AsyncFn() -> Result<Client>,
 ) -> Result<BTreeMap<String, (i64, i128)>> {
-    let ranges = split_tables(&connect().await?, &Vec::from_iter(tables)).await?;
+    let ranges = split_tables(&connect().await?, tables).await?;
     let totals = RefCell::new(BTreeMap::<String, (i64, i128)>::new());
     let run_worker = async |ranges: &mut dyn Iterator<Item = TableRange<'_>>| {
         let client = connect().await?;

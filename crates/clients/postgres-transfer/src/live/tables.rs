@@ -15,8 +15,10 @@ pub struct Table {
     pub id: u32,
     pub name: String,
     /// For a configuration table of an extension, the `WHERE` clause of the rows that its script did not
-    /// insert. Such a table is copied and compared, but not followed.
+    /// insert.
     pub extension_filter: Option<String>,
+    /// Otherwise an import copies the table once, and an upgrade copies it again while writes are blocked.
+    pub is_followed: bool,
     pub has_full_identity: bool,
     /// Without virtual generated columns.
     pub columns: Vec<Column>,
@@ -36,11 +38,21 @@ pub struct Column {
     pub key_operator: Option<String>,
 }
 
-/// Returns the largest first.
+/// Returns the smallest first. Some are truncated often, so they must be read soon after a snapshot.
 pub async fn list_tables(source: &Client, encoding: &str) -> Result<Vec<Table>> {
     let texts =
         source.query_scalar::<String, _>(include_str!("list_tables.sql"), &[&encoding]).await;
     texts.map_err(convert_error)?.iter().map(|text| Ok(serde_json::from_str(text)?)).collect()
+}
+
+/// Returns statements that remove all rows of the tables `names` on the branch, and of no others.
+pub async fn format_truncation(target: &Client, names: &[&str]) -> Result<String> {
+    const HAS_FOREIGN_KEY: &str = "SELECT EXISTS (SELECT FROM pg_constraint
+        WHERE confrelid = ANY ($1::text[]::regclass[]) AND conrelid <> ALL ($1::text[]::regclass[]))";
+    Ok(match target.query_one_scalar(HAS_FOREIGN_KEY, &[&names]).await.map_err(convert_error)? {
+        true => format!("DELETE FROM ONLY {}", names.join("; DELETE FROM ONLY ")),
+        false => format!("TRUNCATE ONLY {}", names.join(", ONLY ")),
+    })
 }
 
 pub fn join_names<'a>(columns: impl IntoIterator<Item = &'a Column>) -> String {
@@ -58,10 +70,8 @@ pub async fn split_tables<'a>(
     client: &Client,
     tables: &[&'a Table],
 ) -> Result<Vec<TableRange<'a>>> {
-    // Before version 14, a condition on `ctid` scans the whole table.
     const COUNT_PAGES: &str =
-        "SELECT CASE WHEN current_setting('server_version_num')::integer < 140000 THEN 0
-        ELSE pg_relation_size(name::regclass) / current_setting('block_size')::integer END
+        "SELECT pg_relation_size(name::regclass) / current_setting('block_size')::integer
         FROM unnest($1::text[]) WITH ORDINALITY AS tables (name, index) ORDER BY index";
     let names = Vec::from_iter(tables.iter().map(|table| &table.name));
     let page_counts = client.query_scalar::<i64, _>(COUNT_PAGES, &[&names]).await;

@@ -9,6 +9,7 @@
 
 mod failure_limit;
 mod lookup_limit;
+mod password_copy;
 mod scram;
 
 use std::{net::IpAddr, sync::Arc};
@@ -17,7 +18,7 @@ use bytes::Bytes;
 use pagefork_auth::TenantGrant;
 use pagefork_platform::Stream;
 use pagefork_protocol::{
-    passwords::{CheckPassword, PasswordStatus},
+    passwords::{CheckPassword, PasswordOrigin, PasswordStatus},
     revocations::TokenIdentity,
     tenant::{Engine, Position, Principal},
 };
@@ -26,6 +27,7 @@ use pagefork_types::{Error, ErrorCode, Result, TenantId, ensure, error};
 use pagefork_volume::read_committed_files;
 use quick_cache::sync::Cache;
 
+pub use self::password_copy::copy_passwords;
 use self::{
     failure_limit::FailureLimit,
     lookup_limit::LookupLimit,
@@ -61,6 +63,7 @@ pub struct RoleLogins {
 /// A password that is valid on a branch, unless its token is revoked.
 struct Password {
     verifier: Bytes,
+    origin: Option<PasswordOrigin>,
     status: PasswordStatus,
 }
 
@@ -211,7 +214,11 @@ async fn find_password(
     let request =
         CheckPassword { tenant_id: branch.tenant_id, branch: branch.name.clone(), origin };
     let status = service.cluster.query_tenant(&request).await?;
-    Ok((status != PasswordStatus::Protected).then_some(Password { verifier, status }))
+    Ok((status != PasswordStatus::Protected).then_some(Password {
+        verifier,
+        origin: request.origin,
+        status,
+    }))
 }
 
 /// Returns a token that is revoked together with that of `identity`, and does not expire. No client

@@ -8,11 +8,12 @@ use axum::{
 use pagefork_api::{
     Branch, BranchList, CreateBranchRequest, DeleteBranchOptions, Deletion, LSN_HEADER,
     ListOptions, ReadPageOptions, ResetBranchRequest, UndeleteBranchRequest, UpdateBranchRequest,
+    UpgradeBranchRequest,
 };
 use pagefork_auth::{Access, TokenLease};
 use pagefork_protocol::{
     lookup::{ListBranches, ListDeletedBranches},
-    record::{Fork, Record, RecordOutcome},
+    record::{Fork, OrphanContent, Record, RecordOutcome},
     tenant::{BranchInfo, Engine, Position, TtlOrigin},
 };
 use pagefork_store_client::{BranchAddress, ListPermit};
@@ -62,6 +63,24 @@ pub(super) async fn create_branch(
         if_not_exists: body.if_not_exists,
     };
     context.admit_fork(&tenant, &fork).await?;
+    let content = match (body.empty, body.postgres_version) {
+        (false, None) => OrphanContent::ParentPages,
+        (false, Some(_)) => {
+            return Err(error!(InvalidArgument, "postgres_version requires empty").into());
+        }
+        (true, None) => OrphanContent::Empty,
+        (true, Some(version)) => {
+            let check_version = |access| {
+                let (context, parent) = (&context, &fork.parent);
+                async move {
+                    context.fetch_branch(access, parent).await?;
+                    context.state.postgres.select_engine(Some(version)).await
+                }
+            };
+            Box::pin(context.run_with_access(&tenant, check_version)).await?;
+            OrphanContent::EmptyPostgres(version)
+        }
+    };
     let record = match body.orphan || body.empty {
         is_orphan if body.pinned && (is_orphan || body.replace) => {
             return Err(error!(InvalidArgument, "pinned excludes orphan, empty and replace").into());
@@ -79,7 +98,7 @@ pub(super) async fn create_branch(
         true if body.empty && fork.position != Position::Head => {
             return Err(error!(InvalidArgument, "empty excludes lsn and timestamp").into());
         }
-        true => Record::CreateOrphan { fork, is_empty: body.empty },
+        true => Record::CreateOrphan { fork, content },
     };
     let append = async { append_branch_record(&context, &tenant, record).await.into_response() };
     Ok(match audit_detail {
@@ -193,6 +212,49 @@ pub(super) async fn reset_branch(
         None => Record::ResetBranch { source: name.clone(), name, position },
     };
     append_branch_record(&context, &tenant, record).await
+}
+
+/// Replace a PostgreSQL branch's data with a copy on a later major version
+///
+/// It is a reset that keeps the branch's passwords, protection and parent. `pagefork branch upgrade` makes the copy.
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/upgrade",
+    params(("tenant" = String, Path), ("branch" = String, Path)),
+    request_body = UpgradeBranchRequest,
+    responses((status = 200, description = "The branch", body = Branch)))]
+pub(super) async fn upgrade_branch(
+    request: RestRequest<BranchPath, UpgradeBranchRequest>,
+) -> RestResult<(StatusCode, Json<Branch>)> {
+    let RestRequest { context, path: (tenant, name), body, .. } = request;
+    context.set_audit_detail(&body);
+    context.restrict_precondition(&[
+        "branch_id",
+        "timeline_id",
+        "source_timeline_id",
+        "restorable",
+    ])?;
+    let (name, source) = (check_name(name)?, check_name(body.source)?);
+    context
+        .run_with_access(&tenant, |access| copy_passwords(&context, access, &name, &source))
+        .await?;
+    let record = Record::UpgradeBranch { name, source, head_lsn: Lsn(body.head_lsn) };
+    append_branch_record(&context, &tenant, record).await
+}
+
+async fn copy_passwords(
+    context: &RequestContext,
+    access @ Access { tenant_id, principal, .. }: Access,
+    name: &str,
+    copy_name: &str,
+) -> Result<()> {
+    let branch = context.fetch_branch(access, name).await?;
+    context.fetch_tenant(access).await?;
+    let copy = context.fetch_branch(access, copy_name).await?;
+    if copy.protected || branch.engine.check_upgrade(copy.engine).is_err() {
+        // The catalog refuses the record, or replays the outcome of its idempotency key.
+        return Ok(());
+    }
+    let target = BranchAddress { tenant_id, principal, name: copy_name.into() };
+    context.state.postgres.copy_passwords(name.into(), target).await
 }
 
 /// Delete a branch
@@ -360,6 +422,7 @@ pub(super) fn describe_branch(context: &RequestContext, tenant: &str, info: Bran
         fork_lsn: info.fork_lsn.0,
         head_lsn: info.head_lsn.0,
         logical_bytes: info.logical_bytes,
+        postgres_version: info.engine.get_postgres_version(),
         protected: info.protected,
         pinned: info.ttl_origin == Some(TtlOrigin::Pinned),
         created_at: convert_to_api_time(info.created_at),

@@ -131,6 +131,7 @@ fn create_routes() -> OpenApiRouter<Arc<RestState>> {
         .routes(routes!(branches::list_branches).layer(paging::create_compression_layer()))
         .routes(routes!(branches::get_branch, branches::update_branch, branches::delete_branch))
         .routes(routes!(branches::reset_branch))
+        .routes(routes!(branches::upgrade_branch))
         .routes(routes!(branches::undelete_branch))
         .routes(routes!(setups::claim_setup))
         .routes(routes!(setups::complete_setup))

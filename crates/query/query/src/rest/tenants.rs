@@ -14,7 +14,7 @@ use pagefork_protocol::{
     },
     lookup::{GetBranch, GetTenant},
     quota::Quota,
-    record::{Fork, Record, RecordOutcome},
+    record::{Fork, OrphanContent, Record, RecordOutcome},
     tenant::{self, Position, Principal, TenantInfo, TenantSettings, TenantSettingsUpdate},
     tenant_moves::MoveTenant,
 };
@@ -130,7 +130,7 @@ async fn replace_main_branch(state: &RestState, tenant_id: TenantId, name: Strin
         if_not_exists: false,
     };
     for record in [
-        Record::CreateOrphan { fork, is_empty: false },
+        Record::CreateOrphan { fork, content: OrphanContent::ParentPages },
         // It has received the tenant's default TTL.
         Record::UpdateBranch { name, ttl_seconds: Some(None), protected: None },
         Record::UpdateBranch { name: main(), ttl_seconds: None, protected: Some(false) },
@@ -323,10 +323,7 @@ async fn describe_tenant(context: &RequestContext, name: String, info: TenantInf
         query_urls: context.list_query_urls(info.id),
         name,
         engine: convert_engine(info.engine),
-        postgres_version: match info.engine {
-            tenant::Engine::Sqlite => None,
-            tenant::Engine::Postgres { major_version } => Some(major_version),
-        },
+        postgres_version: info.engine.get_postgres_version(),
         page_size: info.layout.page_size,
         partition_id: context.state.cluster.locate_tenant(info.id).0,
         retention_seconds: info.settings.retention_seconds,

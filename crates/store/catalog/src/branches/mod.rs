@@ -17,6 +17,7 @@ pub(crate) mod timeline;
 mod timeline_tree;
 pub(crate) mod timelines;
 pub(crate) mod ttl;
+mod upgrades;
 
 use std::time::Duration;
 
@@ -48,7 +49,8 @@ pub(crate) enum ForkKind {
     Replacement,
     /// Has its source's pages, but does not record it as the parent.
     Orphan,
-    EmptyOrphan,
+    /// Without a major version of PostgreSQL, it has its source's.
+    EmptyOrphan(Option<u8>),
 }
 
 fn check_is_unprotected(branch: &Branch) -> Result<()> {
@@ -121,8 +123,17 @@ impl Tenant {
 
         self.check_nesting(principal, &name, name_rule)?;
         self.check_name_is_unreserved(&name, context.now)?;
+        let mut postgres_version = self.get_engine(parent_timeline).get_postgres_version();
         let fork_point = match kind {
-            ForkKind::EmptyOrphan => ForkPoint::default(),
+            ForkKind::EmptyOrphan(None) => ForkPoint::default(),
+            ForkKind::EmptyOrphan(Some(version)) => {
+                ensure!(
+                    postgres_version.replace(version).is_some() && version > 0,
+                    InvalidArgument,
+                    "postgres_version={version} is invalid, or the tenant's engine is not postgres"
+                );
+                ForkPoint::default()
+            }
             _ => self.resolve_position(
                 parent_timeline,
                 fork.position,
@@ -130,7 +141,7 @@ impl Tenant {
                 context.rules_version,
             )?,
         };
-        let has_parent = !matches!(kind, ForkKind::Orphan | ForkKind::EmptyOrphan);
+        let has_parent = !matches!(kind, ForkKind::Orphan | ForkKind::EmptyOrphan(_));
         let parent_name = has_parent.then(|| parent.name.clone());
         let parent_id = (has_parent && context.rules_version.records_parent_ids())
             .then_some(parent.id.0)
@@ -140,6 +151,9 @@ impl Tenant {
             self.delete_branch(principal, &name, false, context)?;
         }
         let timeline_id = self.create_timeline(fork_point, context);
+        if let ForkKind::EmptyOrphan(_) = kind {
+            self.set_postgres_version(timeline_id, postgres_version);
+        }
         self.begin_protection_epoch(timeline_id, has_protected_source, context.rules_version);
         let creator = principal.get_token().map(|(id, _)| id.0).into();
         if let Some((_, TokenScope::Run(run_id))) = principal.get_token() {
@@ -306,6 +320,19 @@ impl Tenant {
             branch = self.update_parent(timeline, source_timeline, context.rules_version);
             self.restored_copies.remove(&branch.id);
         }
+        let new_epoch = (source != name).then_some(has_protected_source);
+        Ok(self.replace_timeline(replaced_timeline_id, branch, fork_point, new_epoch, context))
+    }
+
+    /// Continues `branch` at `fork_point`. With `has_protected_source`, the pages are another branch's.
+    fn replace_timeline(
+        &mut self,
+        replaced_timeline_id: TimelineId,
+        branch: Branch,
+        fork_point: ForkPoint,
+        has_protected_source: Option<bool>,
+        context: &mut ApplyContext,
+    ) -> RecordOutcome {
         let mut restorable_until = context.now + self.get_retention_period();
         if let BranchState::Expiring { expires_at, .. } = branch.state
             && !context.rules_version.purges_replaced_timelines_with_branch()
@@ -313,7 +340,7 @@ impl Tenant {
             restorable_until = restorable_until.min(expires_at);
         }
         let timeline_id = self.create_timeline(fork_point, context);
-        if source != name {
+        if let Some(has_protected_source) = has_protected_source {
             self.begin_protection_epoch(timeline_id, has_protected_source, context.rules_version);
         }
         // Without a retention period the replaced timeline is purged here, although its branch continues.
@@ -327,7 +354,7 @@ impl Tenant {
             Lsn(timeline_id.0),
             context.rules_version,
         );
-        Ok(self.create_branch_outcome(timeline_id, false, context))
+        self.create_branch_outcome(timeline_id, false, context)
     }
 
     pub(crate) fn delete_branch(

@@ -26,7 +26,8 @@ impl Tenant {
             | Record::PinnedFork(fork)
             | Record::ReplaceBranch(fork)
             | Record::CreateOrphan { fork, .. } => (None, Some(&fork.parent)),
-            Record::ResetBranch { name, source, .. } => (Some(name), Some(source)),
+            Record::ResetBranch { name, source, .. }
+            | Record::UpgradeBranch { name, source, .. } => (Some(name), Some(source)),
             Record::ResetToParent { name } => {
                 parent_name = self.resolve_parent_name(principal, name, rules_version)?;
                 (Some(name), Some(&parent_name))

@@ -1,6 +1,6 @@
 //! A node of the timeline tree, and the branch that names it.
 
-use std::sync::Arc;
+use std::{num::NonZeroU8, sync::Arc};
 
 use arcstr::ArcStr;
 use imbl::OrdMap;
@@ -33,6 +33,8 @@ pub(crate) struct Timeline {
 pagefork_types::define_extensions! {
     pub(crate) struct TimelineExtensions {
         0 => pub epoch: ProtectionEpoch,
+        /// PostgreSQL's major version, unless it is that of the tenant's `engine`. A child has its parent's.
+        1 => pub postgres_version: Option<NonZeroU8>,
     }
 }
 

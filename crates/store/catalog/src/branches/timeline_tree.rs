@@ -16,7 +16,7 @@ use pagefork_types::{BranchId, Lsn, Result, TimelineId, TokenId, ensure, error};
 use crate::{
     Tenant,
     access::Permission,
-    branches::timeline::{Branch, ForkPoint, Timeline, TimelineExtensions},
+    branches::timeline::{Branch, ForkPoint, Timeline},
     quotas::storage_account::ReleasedCharge,
     tenant::{ApplyContext, Deadline},
 };
@@ -122,7 +122,7 @@ impl Tenant {
             tenant_id: self.id,
             id: branch.id,
             name: branch.name.to_string(),
-            engine: self.engine,
+            engine: self.get_engine(timeline),
             timeline_id: timeline.link.id,
             parent: branch.parent_name.as_deref().map(str::to_owned),
             fork_lsn: timeline.link.fork_lsn,
@@ -139,7 +139,7 @@ impl Tenant {
         }
     }
 
-    /// Creates a timeline at the next LSN, in the protection epoch of its parent. The caller attaches a branch to it.
+    /// Creates a timeline at the next LSN, with the protection epoch and the engine of its parent. The caller attaches a branch to it.
     pub(crate) fn create_timeline(
         &mut self,
         fork_point: ForkPoint,
@@ -153,9 +153,8 @@ impl Tenant {
             fork_lsn: fork_point.lsn,
         };
         let parent = link.parent_id.map(|parent_id| &self.timelines.get_unpacked()[&parent_id]);
-        let epoch = parent.map(|parent| parent.extensions.epoch).unwrap_or_default();
         let timeline = Timeline {
-            extensions: TimelineExtensions { epoch },
+            extensions: parent.map(|parent| parent.extensions.clone()).unwrap_or_default(),
             link,
             created_at: context.now,
             fork_attributes: fork_point.attributes,

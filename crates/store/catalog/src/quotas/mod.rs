@@ -221,7 +221,9 @@ impl Tenant {
                     .is_none_or(|name| !self.names.get_live().contains_key(name));
                 (is_new, is_new || matches!(record, Record::ReplaceBranch(_)))
             }
-            Record::ResetBranch { .. } | Record::ResetToParent { .. } => (false, true),
+            Record::ResetBranch { .. }
+            | Record::ResetToParent { .. }
+            | Record::UpgradeBranch { .. } => (false, true),
             Record::RestoreBranch { .. } | Record::LegacyRestoreBranch { .. } => (true, false),
             Record::RevokeToken { .. } if !principal.is_admin() => {
                 ensure!(

@@ -125,6 +125,7 @@ impl Tenant {
         for (timeline_id, extensions) in timelines {
             let TimelineDescriptionExtensions {
                 protection_epoch,
+                postgres_version,
                 successor_id,
                 has_lost_fork_point,
                 identity,
@@ -138,6 +139,7 @@ impl Tenant {
                 instance_settings,
             );
             self.timelines.get_timeline_mut(timeline_id).extensions.epoch = protection_epoch;
+            self.set_postgres_version(timeline_id, postgres_version.map(Into::into));
             self.recovered_timelines.extend(has_lost_fork_point.then_some(timeline_id));
             if let Some(successor_id) = successor_id {
                 let branch_id = self.get_restored_branch_id(successor_id);

@@ -52,6 +52,7 @@ impl Timeline {
         let description = TimelineDescription {
             extensions: TimelineDescriptionExtensions {
                 protection_epoch: self.extensions.epoch,
+                postgres_version: self.extensions.postgres_version,
                 successor_id: None,
                 instance_settings: (branch.map(|it| tenant.get_own_instance_settings(it.id)))
                     .unwrap_or_default(),

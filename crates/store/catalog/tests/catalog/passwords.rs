@@ -6,6 +6,7 @@ use pagefork_catalog::{RecordCommand, RulesVersion};
 use pagefork_protocol::{
     ownership::FindOwner,
     passwords::{CheckPassword, PasswordOrigin, PasswordStatus},
+    record::OrphanContent,
     record::Record,
     tenant::{BranchInfo, Position, Principal},
 };
@@ -91,9 +92,10 @@ impl Model {
                 return self.passwords.entry(source.timeline_id).or_default().push(password);
             }
             8..18 => Record::Fork(create_fork(name, &source.name)),
-            18..20 => {
-                Record::CreateOrphan { fork: create_fork(name, &source.name), is_empty: false }
-            }
+            18..20 => Record::CreateOrphan {
+                fork: create_fork(name, &source.name),
+                content: OrphanContent::ParentPages,
+            },
             20..27 => create_reset(name, &source.name),
             27..33 => create_update(name, generate_number(3, 3) == 0),
             33..36 => Record::DeleteBranch { name: name.into(), purge: generate_number(3, 2) == 0 },

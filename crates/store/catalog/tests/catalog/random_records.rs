@@ -2,7 +2,7 @@
 
 use pagefork_protocol::{
     backup::PinAction,
-    record::{BulkPurge, Commit, Fork, Record},
+    record::{BulkPurge, Commit, Fork, OrphanContent, Record},
     tenant::{Position, Principal},
 };
 use pagefork_types::{PageBatch, PageBatchBuilder, TimelineId, Timestamp, mix_bits};
@@ -69,7 +69,11 @@ pub fn generate_record(fixture: &Fixture, seed: u64) -> (Record, &'static str) {
         }),
         (26, _) => Record::CreateOrphan {
             fork: Fork { ttl_seconds, ..create_fork(name, other_name) },
-            is_empty: generate_number(6, 3) > 0,
+            content: if generate_number(6, 3) > 0 {
+                OrphanContent::Empty
+            } else {
+                OrphanContent::ParentPages
+            },
         },
         _ => Record::DeleteBranch { name: name.into(), purge: false },
     };

@@ -6,7 +6,7 @@
 use std::{ops::Not, time::Duration};
 
 use pagefork_protocol::{
-    record::{BulkPurge, Fork, Record, RecordOutcome},
+    record::{BulkPurge, Fork, OrphanContent, Record, RecordOutcome},
     retention::TimelineLink,
     tenant::{BranchInfo, Position, Principal, TtlOrigin},
 };
@@ -442,7 +442,7 @@ impl TenantModel {
 /// Returns the branch and position from which `record` creates a timeline.
 fn get_source(record: &Record) -> Option<(&str, Position)> {
     match record {
-        Record::Fork(fork) | Record::CreateOrphan { fork, is_empty: false } => {
+        Record::Fork(fork) | Record::CreateOrphan { fork, content: OrphanContent::ParentPages } => {
             Some((&fork.parent, fork.position))
         }
         Record::ResetBranch { source, position, .. } => Some((source, *position)),

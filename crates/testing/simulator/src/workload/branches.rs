@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use pagefork_protocol::{
-    record::{AppendRecord, BulkPurge, Fork, IdempotencyKey, Record, RecordOutcome},
+    record::{AppendRecord, BulkPurge, Fork, IdempotencyKey, OrphanContent, Record, RecordOutcome},
     routing::Routed,
     tenant::{Position, Principal},
 };
@@ -21,7 +21,10 @@ impl Worker {
         let (name, ttl_seconds) = (Some(self.generate_branch_name()), self.generate_ttl());
         let fork = Fork { name, parent, position, ttl_seconds, if_not_exists: false };
         let record = match self.random.random_bool(0.1) {
-            true => Record::CreateOrphan { fork, is_empty: self.random.random_bool(0.7) },
+            true if self.random.random_bool(0.7) => {
+                Record::CreateOrphan { fork, content: OrphanContent::Empty }
+            }
+            true => Record::CreateOrphan { fork, content: OrphanContent::ParentPages },
             false => Record::Fork(fork),
         };
         self.change_branch_with_any_token(tenant, record).await;

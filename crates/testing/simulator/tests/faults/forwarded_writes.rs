@@ -55,7 +55,7 @@ async fn append_id(
     let (page_number, offset) = locate_id(attributes.engine_tag);
     let mut page = base.read_page(page_number).await?.to_vec();
     page[offset..][..8].copy_from_slice(&id.to_le_bytes());
-    let result = Bytes::from(codec::encode(&attributes.engine_tag));
+    let result = Bytes::from(codec::encode(&{ attributes.engine_tag }));
     attributes.engine_tag += 1;
     let mut commit = CommitBuilder::new(base, branch.principal, Vec::new());
     commit.write_page(page_number, page.into()).await?;
@@ -345,7 +345,7 @@ fn refuse_a_forwarded_write_after_its_tenant_has_moved() {
                 append_id(&tenant.client, &tenant.get_main_address(), 7, Some(write_id)).await;
             assert_eq!(result.map(drop).map_err(|error| error.code), expected_result);
         }
-        assert_eq!(tenant.open_head().await.unwrap().get_info().attributes.engine_tag, 1);
+        assert_eq!({ tenant.open_head().await.unwrap().get_info().attributes.engine_tag }, 1);
     });
 }
 

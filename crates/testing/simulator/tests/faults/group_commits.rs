@@ -101,7 +101,7 @@ fn commit_all_writes_that_have_queued_during_a_long_wait_for_the_lock() {
         let take_next_lock = async {
             time::sleep(Duration::from_millis(300)).await;
             let (head, _) = client.lock_branch(&address, RECOVERY_TIMEOUT).await.unwrap();
-            assert_eq!(head.get_info().attributes.engine_tag, WRITER_COUNT);
+            assert_eq!({ head.get_info().attributes.engine_tag }, WRITER_COUNT);
         };
         tokio::join!(biased; join_all((0..WRITER_COUNT).map(run_writer)), release_lock, take_next_lock);
     });

@@ -22,6 +22,7 @@ mod old_log_disks;
 mod paced_batches;
 mod partitions;
 mod pinned_branches;
+mod postgres_versions;
 mod quotas;
 mod revivals;
 mod revoked_commits;

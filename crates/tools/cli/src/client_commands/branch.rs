@@ -12,6 +12,7 @@ use super::{
     branch_run::RunCommand,
     branch_setup::SetupOptions,
     branch_tree::print_tree,
+    branch_upgrade::UpgradeCommand,
     branch_url::UrlCommand,
     confirmation::{Consequence, create_removal_precondition, restrict_to_tenant},
     detached_copy::create_detached_branch,
@@ -42,6 +43,7 @@ Examples:
   pagefork branch reset acme staging
   pagefork branch reset acme staging --lsn 1042
   pagefork branch reset acme staging --source main
+  pagefork branch upgrade shop main --postgres-version 18
   pagefork branch undelete acme staging --new-name staging-before-reset";
 
 const BRANCH_FIELDS: &[&str] = &[
@@ -109,8 +111,11 @@ pub enum SingleBranchCommand {
         #[arg(long, conflicts_with = "if_not_exists")]
         schema_only: bool,
         /// Keep the fork on one query node, which answers without asking the log. Requires a TTL.
-        #[arg(long, conflicts_with_all = ["detach", "schema_only"])]
+        #[arg(long, conflicts_with_all = ["detach", "schema_only", "postgres_version"])]
         pinned: bool,
+        /// Like --detach, but the copy runs this major version of PostgreSQL. Use it to rehearse an upgrade.
+        #[arg(long, value_name = "N", conflicts_with = "if_not_exists")]
+        postgres_version: Option<u8>,
     },
     /// List a tenant's branches.
     List {
@@ -177,6 +182,11 @@ pub enum SingleBranchCommand {
         #[command(flatten)]
         position: PositionOptions,
     },
+    /// Move a PostgreSQL branch to a later major version, and keep its URL, tokens and passwords.
+    ///
+    /// It builds a copy while the application runs, blocks writes until the copy has the last commit, and ends the
+    /// sessions. `undelete` restores the data of the former version.
+    Upgrade(UpgradeCommand),
     /// Delete a branch. Unless it has had a TTL since its creation, it can be restored for the retention period.
     Delete {
         tenant: String,
@@ -216,6 +226,7 @@ impl SingleBranchCommand {
                 detach,
                 schema_only,
                 pinned,
+                postgres_version,
             } => {
                 let request = CreateBranchRequest {
                     name: branch,
@@ -225,9 +236,10 @@ impl SingleBranchCommand {
                     ttl_seconds: ttl,
                     if_not_exists,
                     pinned,
+                    postgres_version,
                     ..CreateBranchRequest::default()
                 };
-                match detach || schema_only {
+                match detach || schema_only || postgres_version.is_some() {
                     true => create_detached_branch(client, &tenant, request, schema_only).await?,
                     false => client.create_branch(&tenant, &request).await?,
                 }
@@ -317,13 +329,16 @@ impl SingleBranchCommand {
                 let result = json!({ "name": branch, "deleted": true });
                 return Ok(output.print_message(&result, &message)?);
             }
+            Self::Upgrade(command) => Box::pin(command.run(client, output)).await?,
             Self::Purge(command) => return command.run(client, output).await,
             Self::Undelete { tenant, branch, new_name, timeline_id } => {
                 let request = UndeleteBranchRequest { timeline_id, new_name };
                 client.undelete_branch(&tenant, &branch, &request).await?
             }
         };
-        Ok(output.print_object(&branch, BRANCH_FIELDS)?)
+        let version_field = branch.postgres_version.map(|_| "postgres_version");
+        let fields = Vec::from_iter(BRANCH_FIELDS.iter().copied().chain(version_field));
+        Ok(output.print_object(&branch, &fields)?)
     }
 }
 

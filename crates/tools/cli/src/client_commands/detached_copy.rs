@@ -24,7 +24,8 @@ pub async fn create_detached_branch(
     request: CreateBranchRequest,
     is_schema_only: bool,
 ) -> Result<Branch> {
-    let CreateBranchRequest { name, parent, lsn, timestamp, ttl_seconds, .. } = request;
+    let CreateBranchRequest { name, parent, lsn, timestamp, ttl_seconds, postgres_version, .. } =
+        request;
     // The server refuses these too, but only after the copy.
     if let Some(name) = &name {
         validate_branch_name(name)?;
@@ -60,6 +61,7 @@ pub async fn create_detached_branch(
         let request = CreateBranchRequest {
             parent: Some(source.name.clone()),
             empty: true,
+            postgres_version,
             ..Default::default()
         };
         run_on_temporary_branch(client, tenant, request, fill_target).await

@@ -9,6 +9,7 @@ mod branch_purge;
 mod branch_run;
 mod branch_setup;
 mod branch_tree;
+mod branch_upgrade;
 mod branch_url;
 pub mod confirmation;
 mod detached_copy;
