@@ -37,3 +37,39 @@ A comparison reads both databases, so it cannot be inside a pause of seconds. Th
 | **The user stops them, or passes `--stop-writes`** | Chosen. Either way the command fails if it sees a further write |
 
 Tables without a replica identity are refused. Publishing them would make the source refuse their updates, and a publication of only inserts would miss updates until the comparison.
+
+## Measurements
+
+A stock 15 server under `pgbench` was the source, and a local cluster on 18 the target, both on tmpfs, with a release build without LTO. Other work kept the 32 cores saturated (load 50 to 150, 0.1% stolen),
+and instances yield to it, so the durations are upper bounds. Each figure is from one run.
+
+With 5.3 GB and 300 transactions a second, the importer was killed during the copy and again while following, and then the owning query node:
+
+| Phase | Seconds |
+|---|---|
+| Copy of 34 million rows | 143 |
+| Indexes | 59 |
+| Catching up | 121 |
+| Following again after the query node's kill, and its restart 2 s later | 7 |
+| Comparison, under writes | 76 |
+| **From the source's last write to the branch's first** | **0.82** |
+
+An independent hash of each table then matched, with all 126,412 transactions.
+
+The first two runs had 1,000 transactions a second, and **neither caught up**. The guess had been that one session suffices, because it applied 16,000 of these transactions a second while it could skip the large table.
+
+| Follower, on the 5.3 GB database | Transactions a second |
+|---|---|
+| One session, which waits for two pages from storage in each transaction | 530 |
+| Eight more sessions read the next request's rows first | 1,020, at a much higher load |
+| Batches of up to 1 s while there is a backlog. With 200 ms, the session had been idle for 29% of the time, during each batch's first prefetch | Up to 1,200. Its own gain was not separated from the load |
+
+In the second, the applying session was runnable for 43% of the time and no longer waited for reads. A rate above about 1,000 was not shown. Applying in several sessions would go further, but a fork could then see
+a part of a transaction. Only the key's index is prefetched, so a table with large secondary indexes still waits for their pages.
+
+## Found in review
+
+A model tester killed and paused the importer, and restarted the source and a query node, under three writers. All tables matched. It noticed that a table which is truncated often made the whole copy start again,
+because `TRUNCATE` hides rows from earlier snapshots. The smallest tables are now read first, and the other tables' copies are kept.
+
+A source of version 13 failed on a catalog column, so 14 is the minimum. That version passed the test's schema once.

@@ -38,3 +38,17 @@ A client could copy the verifiers with the tenant token, but each password would
 inherited passwords follow the ancestors of a timeline, and the copy has none. So the query node copies only the passwords that open the branch, with their tokens, and records them as set on the branch itself.
 
 The switch is one record, and not an unprotect, a reset and a protect, between which a fork would accept the passwords and a kill would leave production unprotected.
+
+## Measurements
+
+From 15 to 18 on a local cluster, under four reconnecting writers, with a release build without LTO. Other work saturated the machine, and each row is one run. `pgbench_history` has no key, so it was copied during the pause.
+
+| Branch | Load | Whole command | Longest time without a commit | Acknowledged commits lost |
+|---|---|---|---|---|
+| 165 MB, 4 tables | 89 | 51 s | 3.4 s, and 1.7 s at the first restart | 0 of 4,953 |
+| 217 MB, 1,004 tables | 690 | 364 s | 7.9 s | 0 of 39,089 |
+
+## Found in review
+
+A model tester lost no commit in 12 cases with kills, pauses, two commands at once, and writers of sequences and large objects. It found two ways to block writes without end. A session that kept creating large objects
+made the switch fail for minutes, so its attempts now have 5 s. A suspended command kept its locks, so their sessions now have an idle timeout, which the command renews.
