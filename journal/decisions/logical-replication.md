@@ -50,4 +50,6 @@ catalogs in between. Every insert was delivered, and every acknowledged slot rem
 - On version 15, a write token could assume `pagefork_reader` and create a physical slot, or advance a consumer's.
 - On a minor release without `output_plugin_libraries`, the setting would have kept the branch from starting.
 
-Not run: a paused owner with an open stream, and full disks. On full disks, a branch whose setting was turned off cannot start until the removal of its slots is stored.
+The author also paused each of two owners for 9 s under four writers, with `pg_recvlogical` on version 18. It received exactly the table's 2,268 rows.
+
+Not run: full disks. On full disks, a branch whose setting was turned off cannot start until the removal of its slots is stored.

@@ -30,6 +30,14 @@ The cluster keeps only cumulative totals, and a client stores the differences. H
 
 A SQLite operation, a cursor step and each buffer of a PostgreSQL response take the tenant's quota lock once more. A commit costs the catalog one lookup of its timeline.
 
+`perf` sampled the query node and the log node for 15 s, with a release build without LTO on a busy machine. The table has the counting functions' own share of the samples.
+It omits what the compiler inlined into their callers, and no timing of the branch job was compared.
+
+| Load, from four clients | Samples | Share |
+|---|---|---|
+| PostgreSQL, `SELECT 1` | 83,394 | 0.09% |
+| SQLite on a throwaway fork, four reads for each update | 56,009 | 0.07% |
+
 ## Review
 
 A second model opened data of d13ccc8, and ran two concurrent exporters through nine kills, kills of each log node, a deletion with an undelete, a purge and expiring forks.

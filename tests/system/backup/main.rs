@@ -155,6 +155,7 @@ fn main() -> ExitCode {
         create_trial!(tokens::restore_more_tokens_than_one_message_holds),
         create_trial!(passwords::disable_passwords_with_their_kept_tokens, needs "PostgreSQL"),
         create_trial!(drill::lose_every_disk_under_load, needs "SeaweedFS", "PostgreSQL"),
+        create_trial!(s3::export_usage_to_a_bucket, needs "SeaweedFS"),
         create_trial!(s3::recover_from_bucket, needs "SeaweedFS"),
         create_trial!(s3::report_the_versions_that_a_bucket_retains, needs "SeaweedFS"),
     ];

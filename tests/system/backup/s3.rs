@@ -9,7 +9,9 @@ use object_store::{
     client::{HttpConnector, HttpRequest, ReqwestConnector},
     signer::{Method, SignedUrlOptions, Signer},
 };
-use pagefork_test_support::{TEST_TIMEOUT, assert_contains, retry_until_success};
+use pagefork_test_support::{
+    TEST_TIMEOUT, assert_contains, capture_output, create_client_command, retry_until_success,
+};
 use serde_json::json;
 use tempfile::TempPath;
 use tokio::process::{Child, Command};
@@ -145,5 +147,23 @@ pub async fn report_the_versions_that_a_bucket_retains() {
             json!(expected_bytes),
             "status={status:?}"
         );
+    }
+}
+
+pub async fn export_usage_to_a_bucket() {
+    let (cluster, (location, server)) = tokio::join!(start_cluster("1MiB"), start_server());
+    let description = cluster.get_description();
+    let mut command =
+        create_client_command(BINARY_PATH, &description.url, &description.admin_token);
+    command.args(["usage", "export", &location.url]).envs(location.variables.iter().cloned());
+    command.env("AWS_SECRET_ACCESS_KEY", SECRET_KEY);
+    load_tenant(&cluster.client, "acme", 10).await;
+    let commit_count = cluster.client.get_usage("acme").await.unwrap().commit_count;
+    for (number, expected_count) in [(1, commit_count), (2, 0)] {
+        capture_output(&mut command).await.unwrap();
+        let path = format!("some/prefix/{number:010}.jsonl").into();
+        let bytes = server.bucket.get(&path).await.unwrap().bytes().await.unwrap();
+        let line: serde_json::Value = serde_json::from_slice(&bytes).unwrap();
+        assert_eq!(line["counters"]["commit_count"], expected_count);
     }
 }
