@@ -132,6 +132,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [The controllers' overload ends with its cause](decisions/controller-overload.md)
 - [A leaner SQLite request path](decisions/lean-request-path.md)
 - [Event loops that share one I/O driver](decisions/shared-event-loops.md)
+- [Cache misses, and why the SQLite job stops beside idle cores](decisions/cache-misses.md)
 - [The output of `initdb` as a shared base image](decisions/postgres-base-image.md)
 - [Fewer file requests and storage reads for a PostgreSQL job](decisions/postgres-preloading.md)
 - [The crates of the PostgreSQL library](decisions/postgres-library-crates.md)

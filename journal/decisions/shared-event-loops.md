@@ -109,7 +109,7 @@ The same state on 8 cores of a busy VM: one query node with `--worker-threads 3`
 | One that polls its sockets after 8 tasks instead of 61; one run | 6.4 | 16.4 | 70 | 10.0 | 3.5 |
 
 **A node now has one Tokio thread for two SQL threads.** That costs CPU at equal load, because a saturated thread batches more: 8% to 18% of the query node for twice the threads.
-On 32 cores it is five threads instead of four, which was expected to move the ceiling to about 2,800 jobs/s. **[A later run](../measurements/sqlite-job-with-sender-pacing.md) saturated near 2,100.**
+On 32 cores it is five threads instead of four, which was expected to move the ceiling to about 2,800 jobs/s. **[A later run](../measurements/sqlite-job-with-sender-pacing.md) saturated near 2,100,** and [the cause was another](cache-misses.md#the-ceiling).
 
 `bench hot-branch` with 128 clients could not tell three threads from two, in nine runs each while the host took 104 s. The medians were 14,959 against 16,020 commits/s over HTTP, and 12,535 against
 11,969 over WebSocket. Single runs ranged from 5,487 to 20,922. The loss of 7% over HTTP needs a quiet run.
