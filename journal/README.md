@@ -87,6 +87,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [The transaction pooler](decisions/postgres-pooling.md)
 - [The size of a PostgreSQL instance](decisions/postgres-sizing.md)
 - [Pinned forks](decisions/pinned-forks.md)
+- [The PostgreSQL relay](decisions/postgres-relay.md)
 - [Keeping a deposed PostgreSQL owner from answering](decisions/postgres-stale-reads.md)
 - [Cloning PostgreSQL instances from a zygote](decisions/postgres-zygotes.md)
 - [Neon's API](decisions/neon-api.md)

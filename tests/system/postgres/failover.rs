@@ -86,10 +86,17 @@ pub async fn fence_paused_owner(major_version: u8) -> TestResult {
 /// while its machine and its clock were suspended.
 async fn check_fencing_without_delay(fixture: &Fixture) {
     run_query(&fixture.connect(0, "main").await, "CREATE TABLE items AS SELECT 1 AS id").await;
-    for (branch, sql) in [("a", "SELECT id FROM items"), ("b", "COMMIT; SELECT id FROM items")] {
+    const READ_IN_TRANSACTION: &str = "BEGIN; SELECT id FROM items";
+    // The relay expects a commit to confirm the last two, but they write nothing.
+    for (branch, first_sql, sql) in [
+        ("a", READ_IN_TRANSACTION, "SELECT id FROM items"),
+        ("b", READ_IN_TRANSACTION, "COMMIT; SELECT id FROM items"),
+        ("c", READ_IN_TRANSACTION, "COMMIT"),
+        ("d", "SELECT id FROM items", "DELETE FROM items WHERE id = 2"),
+    ] {
         fixture.fork_branch("main", branch, None).await;
         let session = fixture.connect(0, branch).await;
-        run_query(&session, "BEGIN; SELECT id FROM items").await;
+        run_query(&session, first_sql).await;
         fixture.admin.delete_branch(TENANT, branch, true).await.unwrap();
         let result = try_query(&session, sql).await;
         assert!(result.is_err(), "{sql}: {result:?}");

@@ -5,6 +5,7 @@
 //! seeded simulation.
 
 mod bulk_transfers;
+mod busy_polling;
 mod file_system;
 mod gradual_removal;
 mod latency_runtimes;
@@ -13,19 +14,23 @@ mod network;
 mod os_async_reader;
 mod os_file;
 mod os_file_system;
+mod polling_threads;
 mod prefetch;
 mod tcp_connection;
 mod thread_class;
 
 use std::{sync::Arc, time::SystemTime};
 
+pub use busy_polling::extend_polling;
 pub use file_system::{AlignedBuffer, AsyncReader, DIRECT_IO_ALIGNMENT, File, FileSystem, IoMode};
 pub use latency_runtimes::{follow_load, start_latency_runtimes};
 pub use metadata_file::MetadataFormat;
 pub use network::{Listener, Network, Stream, TcpNetwork};
 pub use os_file_system::OsFileSystem;
 use pagefork_types::Timestamp;
+pub use polling_threads::{MAX_POLLING_THREAD_COUNT, get_polling_thread_index, poll_while_busy};
 pub use prefetch::{PrefetchedFuture, prefetch_for_read, prefetch_for_write};
+pub use tcp_connection::TcpConnection;
 pub use thread_class::ThreadClass;
 use tokio::{runtime::Handle, task::JoinHandle};
 use tokio_util::task::AbortOnDropHandle;

@@ -16,7 +16,7 @@ use tokio::{
 };
 
 /// One task must poll both directions, because a move drops the waker of each.
-pub(crate) struct TcpConnection {
+pub struct TcpConnection {
     /// Is `None` after a failed move.
     stream: Option<TcpStream>,
     runtime_id: runtime::Id,

@@ -17,7 +17,7 @@ use rustc_hash::FxHashMap;
 use tokio::{runtime::Handle, sync::oneshot, time};
 
 use crate::{
-    frame::{BULK_METHOD, FrameQueue, FrameReader, PING_METHOD, split_stream},
+    frame::{BULK_METHOD, FrameQueue, FrameReader, PING_METHOD, POLLING_METHOD, split_stream},
     handshake::{Handshake, check_handshakes},
     relayed_address::open_stream,
 };
@@ -41,7 +41,8 @@ pub struct RpcClient {
     connections: Arc<RwLock<FxHashMap<String, Arc<Connection>>>>,
     /// The last handshake from each address, if it did not match.
     refused_peers: Arc<Mutex<FxHashMap<String, Handshake>>>,
-    is_bulk: bool,
+    /// The method of each connection's first request, if that tells the server how to serve it.
+    first_method: Option<u16>,
     is_urgent: bool,
     idle_timeout: Duration,
     /// Runs the connections. `None` selects the runtime of each connection's first request.
@@ -85,7 +86,7 @@ impl RpcClient {
             network,
             connections: Arc::default(),
             refused_peers: Arc::default(),
-            is_bulk: false,
+            first_method: None,
             is_urgent: false,
             idle_timeout: IDLE_TIMEOUT,
             runtime: None,
@@ -100,7 +101,13 @@ impl RpcClient {
     /// Like [`Self::create_separate_client`], for large messages and long requests. Its connections run on
     /// `bulk_runtime` if that is `Some`, and on the bulk runtime of each server.
     pub fn create_bulk_client(&self, bulk_runtime: Option<Handle>) -> Self {
-        Self { is_bulk: true, ..self.create_client_on_runtime(bulk_runtime) }
+        Self { first_method: Some(BULK_METHOD), ..self.create_client_on_runtime(bulk_runtime) }
+    }
+
+    /// Like [`Self::create_separate_client`], for requests that follow each other closely. Each one makes its server
+    /// call [`pagefork_platform::extend_polling`].
+    pub fn create_polling_client(&self) -> Self {
+        Self { first_method: Some(POLLING_METHOD), ..self.create_separate_client() }
     }
 
     /// Like [`Self::create_separate_client`], and closes a connection that is unused for one to two times
@@ -204,8 +211,8 @@ impl RpcClient {
         let mut connections = self.connections.write();
         let connection = connections.entry(address.to_owned()).or_insert_with(|| {
             let connection = Arc::<Connection>::default();
-            if self.is_bulk {
-                let result = connection.frames.push_frame(PING_REQUEST_ID, BULK_METHOD, &());
+            if let Some(method) = self.first_method {
+                let result = connection.frames.push_frame(PING_REQUEST_ID, method, &());
                 result.expect("an empty frame is within the limit");
             }
             let runtime = self.runtime.clone().unwrap_or_else(Handle::current);

@@ -26,6 +26,8 @@ pub const MAX_FRAME_BYTES: usize = 128 * 1024 * 1024;
 pub(crate) const PING_METHOD: u16 = 0;
 /// The method of an empty first request that moves its connection to the server's bulk runtime.
 pub(crate) const BULK_METHOD: u16 = u16::MAX;
+/// The method of an empty first request after which the server polls for the connection's next requests.
+pub(crate) const POLLING_METHOD: u16 = u16::MAX - 1;
 
 const LENGTH_BYTES: usize = 4;
 const HEADER_BYTES: usize = 10;

@@ -1,7 +1,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use pagefork_platform::{Listener, Stream, follow_load};
+use pagefork_platform::{Listener, Stream, extend_polling, follow_load};
 use pagefork_protocol::Request;
 use pagefork_types::{BootstrapId, Error, Result, codec, error};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -16,7 +16,9 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     counters::{GetProcessCounters, read_process_counters},
-    frame::{BULK_METHOD, Frame, FrameQueue, FrameReader, PING_METHOD, split_stream},
+    frame::{
+        BULK_METHOD, Frame, FrameQueue, FrameReader, PING_METHOD, POLLING_METHOD, split_stream,
+    },
     handshake::{Handshake, check_handshakes},
     self_wake::absorb_self_wakes,
 };
@@ -215,6 +217,7 @@ impl Router {
     ) -> Result<()> {
         let semaphore = Arc::new(Semaphore::new(MAX_CONCURRENT_REQUESTS));
         let mut inline_responses = FuturesUnordered::new();
+        let is_polled = first_frame.as_ref().is_some_and(|frame| frame.method == POLLING_METHOD);
         loop {
             let has_room = inline_responses.len() < MAX_CONCURRENT_REQUESTS;
             let read_frame = async {
@@ -233,6 +236,9 @@ impl Router {
                 }
                 frame = read_frame, if has_room => frame?,
             };
+            if is_polled {
+                extend_polling();
+            }
             if reports_requests {
                 self.member_requests.send_replace(());
             }
@@ -248,7 +254,7 @@ impl Router {
                         tokio::spawn(response.map(|()| drop(permit)));
                     }
                 }
-                None if matches!(method, PING_METHOD | BULK_METHOD) => {
+                None if matches!(method, PING_METHOD | BULK_METHOD | POLLING_METHOD) => {
                     responder.send_response(&Ok(()))
                 }
                 // The address may have passed to a node of another role, so the caller must try elsewhere.

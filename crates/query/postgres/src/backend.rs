@@ -29,6 +29,7 @@ use tokio::{
 };
 
 use crate::{
+    backend_socket::BackendSocket,
     token_lease::wait_for_confirmation,
     wire::{self, CancelKey},
 };
@@ -41,7 +42,7 @@ const LEASE_RENEWAL_AGE: Duration = Duration::from_secs(1);
 
 pub struct Backend {
     pub process: BackendProcess,
-    stream: Option<UnixStream>,
+    stream: Option<BackendSocket>,
     registration: Option<Arc<ClientBackend>>,
     is_terminated: watch::Sender<bool>,
 }
@@ -124,7 +125,12 @@ impl Backend {
         let process = BackendProcess(process::pidfd_open(pid, PidfdFlags::empty())?.into());
         sockopt::set_socket_passcred(&stream, false)?;
         let is_terminated = watch::Sender::new(false);
-        Ok(Self { process, stream: Some(stream), registration: None, is_terminated })
+        Ok(Self {
+            process,
+            stream: Some(BackendSocket::new(stream)?),
+            registration: None,
+            is_terminated,
+        })
     }
 
     /// Applies the storage quota, and makes each of the backend's commits wait for a confirmation of `lease`.
@@ -147,7 +153,7 @@ impl Backend {
             Some(volume.add_client_backend(pid, self.process.0.clone(), authorizer));
     }
 
-    pub fn get_stream(&mut self) -> &mut UnixStream {
+    pub fn get_stream(&mut self) -> &mut BackendSocket {
         self.stream.as_mut().expect("only `drop` takes the stream")
     }
 }

@@ -11,11 +11,13 @@
 //! - The node itself never accesses the page file system's mount, because it also serves it.
 
 mod backend;
+mod backend_socket;
 mod branch_logs;
 mod cancellation;
 mod client_backend;
 mod collations;
 mod commit_visibility;
+mod confirmation_policy;
 mod databases;
 mod descriptor_budget;
 mod extensions;

@@ -85,8 +85,8 @@ impl ProtocolState {
         Ok(())
     }
 
-    pub fn is_begin_response(&self, bytes: &[u8]) -> bool {
-        self.responses.lock().scanner.is_begin_response(bytes)
+    pub fn is_between_responses(&self) -> bool {
+        self.responses.lock().scanner.is_between_messages()
     }
 
     pub fn is_logged_in(&self) -> bool {

@@ -2,14 +2,14 @@
 //!
 //! Invariant: no response leaves before the catalog has confirmed this node's ownership at a time after
 //! the last request arrived. This does not depend on clocks, and the confirmation runs while the
-//! statement does. The response to `BEGIN` is exempt, because it says nothing about the data.
+//! statement does. [`ConfirmationPolicy`] exempts the responses that say nothing about the data.
 //!
 //! A pinned branch has no other owner to be stale against. Its confirmations only bound how long it outlives
 //! its deletion, so one suffices for [`MAX_VALIDATION_AGE`].
 
 use std::{
     convert::Infallible,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::atomic::Ordering::Relaxed,
     time::{Duration, Instant},
 };
 
@@ -26,6 +26,7 @@ use tokio::{
 };
 
 use crate::{
+    confirmation_policy::ConfirmationPolicy,
     protocol_state::ProtocolState,
     registry::InstanceLease,
     session_request::SessionRequest,
@@ -55,16 +56,14 @@ struct Relay<'a> {
     max_buffer_bytes: usize,
     /// The ownership must be confirmed after this time before the next response.
     required_time: Mutex<Option<Instant>>,
-    /// The argument of the next confirmation. It is never before `required_time`.
+    /// The argument of the next confirmation.
     requested_time: Mutex<Option<Instant>>,
     /// The last `requested_time` that this session has confirmed.
     confirmed_time: watch::Sender<Option<Instant>>,
     /// The arrival of the first request since the last response.
     arrival_time: Mutex<Option<Instant>>,
     new_request: Notify,
-    /// The last response was that to `BEGIN`, so nothing waits for the running confirmation.
-    is_confirmation_unused: AtomicBool,
-    confirmation_restart: Notify,
+    policy: Mutex<ConfirmationPolicy>,
     probe_request: Notify,
 }
 
@@ -87,8 +86,7 @@ pub async fn relay_session(
         confirmed_time: watch::Sender::default(),
         arrival_time: Mutex::default(),
         new_request: Notify::new(),
-        is_confirmation_unused: false.into(),
-        confirmation_restart: Notify::new(),
+        policy: Mutex::default(),
         probe_request: Notify::new(),
     };
     let (client_reader, client_writer) = io::split(client);
@@ -132,27 +130,28 @@ impl Relay<'_> {
         self.protocol.record_request(bytes);
         let now = Instant::now();
         self.arrival_time.lock().get_or_insert(now);
-        self.request_confirmation(now);
+        let (required_time, preferred_time) = match self.instance.server.volume.is_pinned() {
+            true => (now - MAX_VALIDATION_AGE, now - REVALIDATION_AGE),
+            false => (now, now),
+        };
+        *self.required_time.lock() = Some(required_time);
+        if self.policy.lock().record_request(bytes) {
+            self.request_confirmation(preferred_time);
+        }
         // A backend that has exited may have left an error for the client.
         let _ = send_bytes(backend, bytes).await;
         Ok(())
     }
 
-    fn request_confirmation(&self, arrival_time: Instant) {
-        let volume = &self.instance.server.volume;
-        let (required_time, requested_time) = match volume.is_pinned() {
-            true => (arrival_time - MAX_VALIDATION_AGE, arrival_time - REVALIDATION_AGE),
-            false => (arrival_time, arrival_time),
-        };
-        *self.required_time.lock() = Some(required_time);
-        if volume.is_confirmed_after(requested_time) {
-            return;
+    /// Returns false if the ownership has already been confirmed after `time`.
+    fn request_confirmation(&self, time: Instant) -> bool {
+        let is_needed = !self.instance.server.volume.is_confirmed_after(time);
+        let mut requested_time = self.requested_time.lock();
+        if is_needed && *requested_time < Some(time) {
+            *requested_time = Some(time);
+            self.new_request.notify_one();
         }
-        *self.requested_time.lock() = Some(requested_time);
-        self.new_request.notify_one();
-        if self.is_confirmation_unused.swap(false, Relaxed) {
-            self.confirmation_restart.notify_waiters();
-        }
+        is_needed
     }
 
     /// Returns when the backend has closed its connection.
@@ -181,9 +180,7 @@ impl Relay<'_> {
         bytes: &[u8],
     ) -> Result<()> {
         let times = self.arrival_time.lock().take().map(|time| (time, Instant::now()));
-        let is_begin_response = self.protocol.is_begin_response(bytes);
-        self.is_confirmation_unused.store(is_begin_response, Relaxed);
-        if !is_begin_response {
+        if self.policy.lock().record_response(bytes, self.protocol.is_between_responses()) {
             self.wait_for_confirmation().await?;
         }
         self.token.confirm_token().await?;
@@ -223,23 +220,19 @@ impl Relay<'_> {
         self.protocol.send_response(client, &message).await
     }
 
-    /// Starts each confirmation before the response that needs it.
+    /// Runs each confirmation beside the statement that needs it.
     async fn confirm_requests(&self) -> Result<Infallible> {
         loop {
             self.new_request.notified().await;
             let time = self.requested_time.lock().expect("a request has arrived");
-            tokio::select! {
-                biased;
-                () = self.confirmation_restart.notified() => continue,
-                result = self.instance.server.volume.confirm_ownership(time) => result?,
-            }
+            self.instance.server.volume.confirm_ownership(time).await?;
             self.confirmed_time.send_replace(Some(time));
         }
     }
 
     async fn wait_for_confirmation(&self) -> Result<()> {
         let (volume, required_time) = (&self.instance.server.volume, *self.required_time.lock());
-        if required_time.is_some_and(|time| !volume.is_confirmed_after(time)) {
+        if required_time.is_some_and(|time| self.request_confirmation(time)) {
             let mut times = self.confirmed_time.subscribe();
             times.wait_for(|&time| time >= required_time).await.expect("`self` has the sender");
         }

@@ -25,8 +25,6 @@ pub const DATA_ROW: u8 = b'D';
 pub const ERROR_RESPONSE: u8 = b'E';
 pub const PASSWORD_MESSAGE: u8 = b'p';
 pub const READY_FOR_QUERY: u8 = b'Z';
-/// `CommandComplete` and `ReadyForQuery`.
-const BEGIN_RESPONSE: &[u8] = b"C\0\0\0\x0aBEGIN\0Z\0\0\0\x05T";
 
 /// The process ID and secret that identify a session in a cancel request.
 pub type CancelKey = [u8; 8];
@@ -225,14 +223,6 @@ impl MessageScanner {
         }
     }
 
-    /// Returns whether the next `bytes` acknowledge a `BEGIN` and nothing else.
-    pub fn is_begin_response(&self, bytes: &[u8]) -> bool {
-        // ParseComplete, BindComplete, CloseComplete and NoData have no body.
-        let is_empty_message = |message: &[u8]| matches!(message, [b'1'..=b'3' | b'n', 0, 0, 0, 4]);
-        let prefix = bytes.strip_suffix(BEGIN_RESPONSE).filter(|_| self.is_between_messages());
-        prefix.is_some_and(|prefix| prefix.chunks(HEADER_BYTES).all(is_empty_message))
-    }
-
     pub fn is_between_messages(&self) -> bool {
         self.header_length == 0 && self.remaining_body_bytes == 0
     }
@@ -267,18 +257,6 @@ mod tests {
         }
         assert!(parse_packet(&encode_packet(2 << 16, b"\0")).is_err());
         assert!(parse_packet(&[0xff; 8]).is_err());
-    }
-
-    #[test]
-    fn recognize_only_the_response_to_begin() {
-        let mut scanner = MessageScanner::default();
-        let begin = [encode_message(b'C', b"BEGIN\0"), encode_message(b'Z', b"T")].concat();
-        assert!(scanner.is_begin_response(&[&encode_message(b'2', b""), &begin[..]].concat()));
-        assert!(
-            !scanner.is_begin_response(&[&encode_message(b'D', b"value"), &begin[..]].concat())
-        );
-        scanner.scan_bytes(&encode_message(b'D', &begin)[..HEADER_BYTES], drop);
-        assert!(!scanner.is_begin_response(&begin));
     }
 
     proptest! {

@@ -22,7 +22,7 @@ use pagefork_auth::{Actor, Authenticator, parse_bearer_token};
 use pagefork_hrana::{
     ConnectionOwner, ConnectionSlot, ConnectionTable, HranaService, TokenContext,
 };
-use pagefork_platform::PrefetchedFuture;
+use pagefork_platform::{PrefetchedFuture, Stream, TcpConnection, poll_while_busy};
 use pagefork_postgres::PostgresService;
 use prometheus_client::{
     metrics::{counter::Counter, family::Family, gauge::Gauge},
@@ -39,7 +39,10 @@ use tokio::{
 };
 use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
-use tokio_util::task::{AbortOnDropHandle, task_tracker::TaskTrackerToken};
+use tokio_util::{
+    either::Either,
+    task::{AbortOnDropHandle, task_tracker::TaskTrackerToken},
+};
 
 use crate::{
     limited_input::{HeaderAllowance, LimitedInput},
@@ -71,6 +74,9 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(90);
 /// When the node stops, an idle connection stays open this long, so that a busy client learns from a
 /// response that it closes, instead of racing the close with a request.
 const CLOSE_DELAY: Duration = Duration::from_millis(500);
+/// A PostgreSQL statement wakes its session two or three times. Above this rate, the wake-ups of idle cores are a
+/// large part of the client's time.
+const BUSY_SESSION_WAKES_PER_SECOND: u32 = 1000;
 const LINGER_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) struct HttpMetrics {
@@ -290,14 +296,16 @@ async fn serve_connection(
             server.long_headers.clone(),
         )),
         (Protocol::Postgres { has_tls }, stream) => {
-            let set_tenant = |tenant_id| slot.set_owner(ConnectionOwner::Tenant(tenant_id));
-            Box::pin(server.postgres.serve_connection(
-                Box::new(stream),
-                client_ip,
-                has_tls,
-                set_tenant,
-            ))
-            .await;
+            let stream: Box<dyn Stream> = match stream {
+                Either::Left(stream) => Box::new(TcpConnection::new(stream)?),
+                Either::Right(stream) => stream,
+            };
+            let (postgres, slot) = (server.postgres.clone(), slot.clone());
+            let set_tenant = move |tenant_id| slot.set_owner(ConnectionOwner::Tenant(tenant_id));
+            let serve = async move {
+                postgres.serve_connection(stream, client_ip, has_tls, set_tenant).await
+            };
+            Box::pin(poll_while_busy(BUSY_SESSION_WAKES_PER_SECOND, serve)).await;
             return Ok(());
         }
     };

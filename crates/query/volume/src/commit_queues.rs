@@ -4,7 +4,11 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use pagefork_pagefs::Domain;
 use pagefork_types::{Error, Result};
-use tokio::sync::{Notify, watch};
+use parking_lot::Mutex;
+use tokio::{
+    runtime::Handle,
+    sync::{Notify, watch},
+};
 
 use crate::branch_state::BranchState;
 
@@ -25,6 +29,8 @@ pub(crate) struct CommitQueue {
     pub requested_count: AtomicU64,
     pub has_request: Notify,
     pub committed_count: watch::Sender<Result<u64>>,
+    /// Where the last commit ran. A task that waits there is woken without a wake-up of another thread.
+    pub runtime: Mutex<Option<Handle>>,
 }
 
 impl Default for CommitQueue {
@@ -34,6 +40,7 @@ impl Default for CommitQueue {
             requested_count: AtomicU64::new(0),
             has_request: Notify::new(),
             committed_count: watch::Sender::new(Ok(0)),
+            runtime: Mutex::default(),
         }
     }
 }

@@ -9,10 +9,11 @@ use std::{
 };
 
 use pagefork_pagefs::{Changes, Domain};
+use pagefork_platform::poll_while_busy;
 use pagefork_protocol::tenant::{PostgresTag, TimelineAttributes};
 use pagefork_scheduler::{Stage, StageFutureExt};
 use pagefork_types::{ErrorCode, Lsn, PageNumber, Result, ensure};
-use tokio::time;
+use tokio::{runtime::Handle, time};
 
 use crate::{
     branch::{Branch, convert_file_error},
@@ -27,6 +28,8 @@ const WAL_BATCH_BYTES: u64 = 768 << 10;
 const MAX_DIRTY_WAL_BYTES: u64 = 8 << 20;
 /// A commit of this size may be staged in several records.
 const MIN_STAGED_BYTES: u64 = 1 << 20;
+/// A commit wakes its task at least twice. At this rate, the commits of one client follow each other without a pause.
+const BUSY_WAKES_PER_SECOND: u32 = 500;
 /// Storage nodes need about this long to reclaim the space of an aborted stage.
 const RESTAGING_DELAY: Duration = Duration::from_secs(10);
 
@@ -73,12 +76,16 @@ impl Branch {
     pub fn start_commit_tasks(self: &Arc<Self>) {
         for domain in [Domain::Wal, Domain::Data] {
             let branch = self.clone();
-            tokio::spawn(self.cpu_meter.clone().measure_task(async move {
+            let task = self.cpu_meter.clone().measure_task(async move {
                 let commits = branch.fenced.run_until_cancelled(branch.run_commits(domain));
                 if let Some(Err(error)) = commits.await {
                     branch.fence_branch(error);
                 }
-            }));
+            });
+            match domain {
+                Domain::Wal => tokio::spawn(poll_while_busy(BUSY_WAKES_PER_SECOND, task)),
+                _ => tokio::spawn(task),
+            };
         }
     }
 
@@ -168,6 +175,7 @@ impl Branch {
             while queue.requested_count.load(Relaxed) <= queue.frozen_count.load(Relaxed) {
                 queue.has_request.notified().await;
             }
+            *queue.runtime.lock() = Some(Handle::current());
             let freeze = self.run_operation(|file_system, policy, source| {
                 let changes = file_system.freeze_changes(domain, source)?;
                 if domain == Domain::Data {

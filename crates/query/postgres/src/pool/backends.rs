@@ -4,7 +4,6 @@
 
 use std::{
     collections::HashMap,
-    io,
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -322,8 +321,7 @@ impl Pool {
 impl PooledBackend {
     /// Returns whether it still runs, and has the stored settings that a new backend would get.
     fn is_usable(&mut self) -> bool {
-        let result = self.client_backend.backend.get_stream().try_read(&mut [0]);
-        result.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
+        self.client_backend.backend.get_stream().is_open_and_empty()
             && (self.group.last_login.lock().as_ref())
                 .is_some_and(|login| login.settings == self.login.settings)
     }

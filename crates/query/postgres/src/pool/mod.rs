@@ -226,7 +226,7 @@ impl PooledClient {
     ) -> Result<Outcome> {
         let backend = &mut lease.pooled.client_backend.backend;
         let process = backend.process.clone();
-        let (mut backend_reader, mut backend_writer) = backend.get_stream().split();
+        let (mut backend_reader, mut backend_writer) = io::split(backend.get_stream());
         loop {
             let next_request = exchange.process_messages()?;
             memory.grow_to(exchange.count_bytes().next_multiple_of(CHARGE_STEP_BYTES))?;

@@ -10,7 +10,7 @@ use std::{
     },
 };
 
-use pagefork_instance_memory::{DoorbellMessage, Errno, Reply, Request, SLOT_COUNT};
+use pagefork_instance_memory::{DoorbellMessage, Errno, Operation, Reply, Request, SLOT_COUNT};
 use pagefork_scheduler::{RequestKind, StageFutureExt};
 use pagefork_types::error;
 use parking_lot::{Mutex, RwLock};
@@ -18,6 +18,7 @@ use rustc_hash::FxHashMap;
 use rustix::event::{EventfdFlags, eventfd};
 use tokio::{
     io::{Interest, unix::AsyncFd},
+    runtime::Handle,
     task::coop::consume_budget,
 };
 
@@ -122,6 +123,12 @@ impl Channel {
 impl RunningRequest {
     pub fn get_meter(&self) -> Arc<CpuMeter> {
         self.channel.branch.cpu_meter.clone()
+    }
+
+    /// Returns the runtime on which the request should wait, if that matters.
+    pub fn get_preferred_runtime(&self) -> Option<Handle> {
+        self.request.ok().filter(|request| request.operation == Operation::SyncWal)?;
+        self.channel.branch.commits.wal.runtime.lock().clone()
     }
 
     pub async fn execute(mut self) {

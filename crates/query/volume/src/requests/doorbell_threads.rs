@@ -95,9 +95,11 @@ fn serve_doorbell(mut doorbell: File, table: &ChannelTable, runtime: &Handle) {
 /// Polls the request once, which completes nearly all of them. Returns false if the slot has none.
 fn serve_slot(channel: Arc<Channel>, slot_index: u8) -> bool {
     let Some(request) = channel.take_request(slot_index) else { return false };
+    let runtime = request.get_preferred_runtime();
     let (meter, mut task) = (request.get_meter(), Box::pin(request.execute()));
     if task.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
-        tokio::spawn(meter.measure_task(task.time_request(RequestKind::PostgresFile)));
+        let task = meter.measure_task(task.time_request(RequestKind::PostgresFile));
+        runtime.unwrap_or_else(Handle::current).spawn(task);
     }
     true
 }

@@ -14,6 +14,7 @@ use std::{
 
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
 use pagefork_membership::{Attempts, Cluster, Outcome};
+use pagefork_platform::get_polling_thread_index;
 use pagefork_protocol::{
     batch::{Append, BatchReads, PartitionBatch, ReadResults},
     lookup::{OpenSnapshot, SnapshotInfo},
@@ -26,6 +27,7 @@ use pagefork_types::{PartitionId, Result, TenantId, ensure, error};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::{
+    runtime::Handle,
     sync::{Notify, oneshot},
     task::JoinSet,
     time::{self, Instant},
@@ -117,12 +119,16 @@ pub(crate) struct Batches {
     queues: RwLock<FxHashMap<PartitionId, Arc<RequestQueue>>>,
     senders: Mutex<JoinSet<()>>,
     pacing: OnceLock<BatchPacing>,
+    runtime: Handle,
 }
 
 impl Batches {
+    /// Its senders run on the current runtime.
     pub fn new(cluster: &Cluster) -> Self {
         let (queues, senders, pacing) = Default::default();
-        Self { leader_confirmations: LeaderConfirmations::new(cluster), queues, senders, pacing }
+        let (leader_confirmations, runtime) =
+            (LeaderConfirmations::new(cluster), Handle::current());
+        Self { leader_confirmations, queues, senders, pacing, runtime }
     }
 }
 
@@ -135,6 +141,15 @@ impl Client {
     pub fn set_batch_pacing(&self, pacing: BatchPacing) {
         let result = self.0.batches.pacing.set(pacing);
         assert!(result.is_ok(), "the pacing is set once, before the first request");
+    }
+
+    /// A polling thread has its own senders and connections, so that its requests wake no other thread.
+    fn get_batches(&self) -> &Batches {
+        let Some(index) = get_polling_thread_index() else { return &self.0.batches };
+        self.0.polling_batches[index].get_or_init(|| {
+            let cluster = &self.0.cluster;
+            Batches::new(&cluster.with_rpc_client(cluster.get_rpc_client().create_polling_client()))
+        })
     }
 
     /// Fails with `LockTimeout` unless `lock` is free.
@@ -214,7 +229,7 @@ impl Client {
         select_list: fn(&mut Requests) -> &mut Vec<T>,
         notification_interval: usize,
     ) {
-        let batches = &self.0.batches;
+        let batches = self.get_batches();
         let start_sender = || {
             let queue = Arc::<RequestQueue>::default();
             let sender_id = self.0.environment.random.generate_u64();
@@ -222,7 +237,7 @@ impl Client {
             let timing = BatchTiming::new(pacing, Instant::now());
             let client = Arc::downgrade(&self.0);
             let sender = run_sender(client, queue.clone(), timing, partition_id, sender_id);
-            batches.senders.lock().spawn_on(sender, &self.0.runtime);
+            batches.senders.lock().spawn_on(sender, &batches.runtime);
             queue
         };
         let queue = batches.queues.read().get(&partition_id).cloned();
@@ -266,7 +281,7 @@ impl Client {
         let reads = BatchReads { lookups, claims, confirmation_ids: Vec::new(), omits_sent_events };
         (batch.appends, batch.reads) = (appends, has_reads.then_some(reads));
 
-        let confirmations = &self.0.batches.leader_confirmations;
+        let confirmations = &self.get_batches().leader_confirmations;
         let asks_followers = method == Some(ConfirmationMethod::AskFollowers);
         let terms = confirmations.request_terms(&mut batch, asks_followers);
         let mut attempts = Attempts::default();

@@ -6,10 +6,13 @@ pub(crate) mod pinned;
 pub(crate) mod renewal;
 pub(crate) mod snapshot;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use pagefork_membership::Cluster;
-use pagefork_platform::Environment;
+use pagefork_platform::{Environment, MAX_POLLING_THREAD_COUNT};
 use pagefork_protocol::{
     cluster::NodeRole,
     lookup::{LockRequest, OpenSnapshot, SnapshotInfo, SnapshotResponse},
@@ -76,6 +79,7 @@ pub(crate) struct ClientState {
     pub forwarding: Forwarding,
     pub pinned: PinnedBranches,
     batches: Batches,
+    polling_batches: [OnceLock<Batches>; MAX_POLLING_THREAD_COUNT],
     staging_window: StagingWindow,
     pub renewals: Arc<Renewals>,
     pub is_write_throttling_disabled: tokio::sync::SetOnce<()>,
@@ -112,6 +116,7 @@ impl Client {
             storage_monitor: StorageMonitor::new(&cluster),
             node_leases: NodeLeases::default(),
             batches: Batches::new(&cluster),
+            polling_batches: Default::default(),
             staging_window: StagingWindow::default(),
             bulk_cluster: bulk_cluster.clone(),
             quotas: Quotas::new(environment.clone(), cluster.clone(), registry),

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, path::PathBuf, process::Stdio, sync::Arc, time::Instant};
 
 use anyhow::{Context, Result, ensure};
-use pagefork_sdk::Engine;
+use pagefork_sdk::{ApiClient, CreateBranchRequest, Engine, UpdateInstanceRequest};
 use pagefork_types::MAIN_BRANCH;
 use serde::Serialize;
 use tokio::process::Command;
@@ -27,6 +27,8 @@ use crate::{
 
 const SCRIPTS: [&str; 3] = ["tpcb-like", "simple-update", READ_SCRIPT];
 const READ_SCRIPT: &str = "select-only";
+const PINNED_NAME: &str = "pinned";
+const PINNED_TTL_SECONDS: u64 = 24 * 3600;
 const ACCOUNTS_PER_SCALE: u64 = 100_000;
 /// The size of the tables and indexes for each unit of `pgbench --scale`.
 const MEGABYTES_PER_SCALE: f64 = 15.7;
@@ -69,7 +71,7 @@ pub struct PgbenchFigures {
 struct SystemFigures {
     /// `pgbench --initialize`: generating the rows, vacuuming and indexing.
     load_megabytes_per_second: f64,
-    /// The first scan of a new fork, whose instance has cached nothing. `None` for `--peer-url`.
+    /// The first scan of a new fork, whose instance has cached nothing. `None` for `--peer-url` and the pinned fork.
     fork_scan_rows_per_second: Option<f64>,
     warm_scan_rows_per_second: f64,
     /// By `SCRIPT/CLIENTS`, with one value for each round.
@@ -148,12 +150,34 @@ async fn compare_systems(
         let (name, server) = (name.to_owned(), Some(server));
         systems.push(System { name, login, server, figures: SystemFigures::default() });
     }
+    let login =
+        create_pinned_fork(&ApiClient::new(&urls[0], token)?, &runner.tenant, token).await?;
+    systems.push(System {
+        name: PINNED_NAME.into(),
+        login,
+        server: None,
+        figures: SystemFigures::default(),
+    });
     for (index, url) in options.pgbench.peer_urls.iter().enumerate() {
         let (name, login) = (format!("peer_{index}"), Login { url: url.clone(), password: None });
         systems.push(System { name, login, server: None, figures: SystemFigures::default() });
     }
     runner.measure_systems(&mut systems).await?;
     Ok(systems.into_iter().map(|system| (system.name, system.figures)).collect())
+}
+
+/// Forks the empty `main`. The shared buffers of an unprotected branch are 1/32 of its memory.
+async fn create_pinned_fork(admin: &ApiClient, tenant: &str, admin_token: &str) -> Result<Login> {
+    let request = CreateBranchRequest {
+        pinned: true,
+        ttl_seconds: Some(PINNED_TTL_SECONDS),
+        ..CreateBranchRequest::new(PINNED_NAME, MAIN_BRANCH)
+    };
+    let url = admin.create_branch(tenant, &request).await?.url;
+    let memory_bytes = Some(Some((32 * SHARED_BUFFER_MEBIBYTES) << 20));
+    let request = UpdateInstanceRequest { memory_bytes, ..Default::default() };
+    admin.update_instance(tenant, Some(PINNED_NAME), &request).await?;
+    Ok(Login { url, password: Some(admin_token.to_owned()) })
 }
 
 impl Runner<'_> {
@@ -302,6 +326,16 @@ fn list_targets(systems: &BTreeMap<String, SystemFigures>) -> Vec<Target> {
     for (name, run) in &systems["pagefork"].runs {
         let comparisons: &[_] =
             if name.starts_with(READ_SCRIPT) { &read_comparisons } else { &write_comparisons };
+        if name.starts_with(READ_SCRIPT) {
+            let [pinned, local] = [PINNED_NAME, "local"]
+                .map(|it| compute_median(select_rate(&systems[it].runs[name])));
+            let name = format!("{name}: transactions per second on a pinned fork over local");
+            targets.extend(
+                pinned
+                    .zip(local)
+                    .map(|(pinned, local)| Target::require_at_least(name, pinned / local, 0.8)),
+            );
+        }
         targets.extend(comparisons.iter().filter_map(|&(peer, figure, select, bound)| {
             let peer_run = &systems.get(peer)?.runs[name];
             let ratio = compute_median(select(run))? / compute_median(select(peer_run))?;
