@@ -66,7 +66,7 @@ impl BackgroundCommand {
         retry_until_success(find_text, TEST_TIMEOUT).await;
     }
 
-    async fn wait_for_failure(&mut self) -> String {
+    pub async fn wait_for_failure(&mut self) -> String {
         wait_until(async || self.process.try_wait().unwrap().is_some(), TEST_TIMEOUT).await;
         assert_eq!(self.process.wait().await.unwrap().code(), Some(1));
         self.read_output()
@@ -254,6 +254,27 @@ pub async fn resume_with_tables_of_different_snapshots(major_version: u8) -> Tes
     assert_contains(&importer.read_output(), "Copied 1 of 2 tables");
     let sql = "SELECT count(DISTINCT snapshot_lsn) FROM pagefork_import.copied_tables";
     migration.wait_for_value(sql, "2").await;
+    migration.run_import(&["--cutover"]).await.unwrap();
+    migration.assert_equal_data().await;
+    Ok(())
+}
+
+pub async fn copy_a_truncated_table_from_a_later_snapshot(major_version: u8) -> TestResult {
+    // The one session copies the tables in this order, and waits at the first.
+    let sql = "CREATE TABLE first (id integer PRIMARY KEY CHECK (pg_advisory_xact_lock_shared(1)::text = ''));
+        CREATE TABLE queue (id integer PRIMARY KEY); CREATE TABLE last (id integer PRIMARY KEY);
+        INSERT INTO first VALUES (1); INSERT INTO queue VALUES (1); INSERT INTO last VALUES (1)";
+    let migration = Migration::start(major_version, sql).await?;
+    let blocker = migration.fixture.connect(0, "main").await;
+    run_query(&blocker, "SELECT pg_advisory_lock(1)").await;
+    let importer =
+        BackgroundCommand::spawn(migration.create_command("main", &["--follow", "--jobs=1"]));
+    migration.wait_for_value("SELECT count(*) FROM pg_locks WHERE NOT granted", "1").await;
+    let sql = "UPDATE queue SET id = 2; TRUNCATE queue; INSERT INTO queue VALUES (3)";
+    run_query(&migration.source, sql).await;
+    drop(blocker);
+    importer.wait_for_text(FOLLOWING_MESSAGE).await;
+    assert_contains(&importer.read_output(), "after the snapshot\nCopied 2 of 3 tables");
     migration.run_import(&["--cutover"]).await.unwrap();
     migration.assert_equal_data().await;
     Ok(())

@@ -7,6 +7,7 @@ use pagefork_sdk::{
     UpdateBranchRequest, UpgradeBranchRequest,
 };
 use pagefork_test_support::{TEST_TIMEOUT, retry_until_success, wait_until};
+use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use tokio::{process::Command, time};
 
@@ -273,5 +274,40 @@ pub async fn keep_the_version_of_each_branch(major_version: u8) -> TestResult {
             assert_eq!(version, expected_version.to_string(), "{tenant} {branch}");
         }
     }
+    Ok(())
+}
+
+pub async fn release_the_locks_without_a_switch(major_version: u8) -> TestResult {
+    let fixture = start_fixture(major_version, CREATE_ACCOUNTS).await?;
+    // Each of these statements takes a transaction ID, and no table's lock.
+    let take_transaction_ids = async {
+        loop {
+            let session = fixture.connect(0, "main").await;
+            while try_query(&session, "SELECT pg_current_xact_id()").await.is_ok() {}
+        }
+    };
+    let mut command = create_upgrade_command(&fixture, "main");
+    let output = tokio::select! {
+        result = try_command(&mut command) => result.unwrap_err(),
+        () = take_transaction_ids => unreachable!(),
+    };
+    assert_contains(&output, "sessions kept writing");
+    assert_no_remains(&fixture).await;
+
+    // The command waits for this transaction, which it takes for its own, and is suspended meanwhile.
+    let writer = fixture.connect(0, "main").await;
+    run_query(&writer, &format!("SET application_name = 'pagefork import'; BEGIN; {TRANSFER}"))
+        .await;
+    let mut command = BackgroundCommand::spawn(command);
+    let sql = "SELECT count(*) FROM pg_locks WHERE locktype = 'relation' AND NOT granted";
+    wait_until(async || query_branch(&fixture, "main", sql).await == "1", TEST_TIMEOUT).await;
+    let pid = Pid::from_raw(command.process.id().unwrap() as i32).unwrap();
+    kill_process(pid, Signal::STOP).unwrap();
+    run_query(&writer, "COMMIT").await;
+    query_branch(&fixture, "main", TRANSFER).await;
+    kill_process(pid, Signal::CONT).unwrap();
+    assert_contains(&command.wait_for_failure().await, "locks were lost");
+    let sql = format!("{READ_VERSION} FROM transfers HAVING count(*) = 2");
+    assert_eq!(query_branch(&fixture, "main", &sql).await, major_version.to_string());
     Ok(())
 }
