@@ -54,7 +54,8 @@ With 5.3 GB and 300 transactions a second, the importer was killed during the co
 | Comparison, under writes | 76 |
 | **From the source's last write to the branch's first** | **0.82** |
 
-An independent hash of each table then matched, with all 126,412 transactions.
+An independent hash of each table then matched, with all 126,412 transactions. A tenth of that size, without kills, took 19 s in all and 0.62 s without writes.
+A whole import of 100 and of 1,000 small tables took 7 and 56 s, and 1.5 and 17 s of the instance's CPU.
 
 The first two runs had 1,000 transactions a second, and **neither caught up**. The guess had been that one session suffices, because it applied 16,000 of these transactions a second while it could skip the large table.
 

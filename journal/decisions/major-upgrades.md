@@ -46,6 +46,7 @@ From 15 to 18 on a local cluster, under four reconnecting writers, with a releas
 | Branch | Load | Whole command | Longest time without a commit | Acknowledged commits lost |
 |---|---|---|---|---|
 | 165 MB, 4 tables | 89 | 51 s | 3.4 s, and 1.7 s at the first restart | 0 of 4,953 |
+| 1.6 GB, 4 tables | 118 | 109 s | 1.3 s, and 0.5 s at the first restart | 0 of 13,607 |
 | 217 MB, 1,004 tables | 690 | 364 s | 7.9 s | 0 of 39,089 |
 
 ## Found in review
