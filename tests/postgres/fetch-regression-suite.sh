@@ -30,6 +30,8 @@ sed -i -E "s/^COPY ([a-z0-9_]+) FROM :'filename';/\\\\set copy_command '\\\\\\\\
 sed -i '/^UPDATE FKTABLE SET ftest2 = 2; -- fails$/d' regress/sql/foreign_key.sql
 # A branch stores unlogged relations as logged ones, so both servers get those.
 sed -i -E 's/\b(CREATE|INTO) UNLOGGED\b/\1/I; s/\bSET UNLOGGED\b/SET LOGGED/I' regress/sql/*.sql
+# Only a branch permits this clause to a role that is no superuser. tests/system/postgres/logical_replication.rs tests it.
+sed -i 's/ FOR ALL TABLES//' regress/sql/publication.sql
 touch "regress/$marker_name"
 rm -rf "$suite_directory"
 mv regress "$suite_directory"
