@@ -29,6 +29,21 @@ A test program slept for 10 ms at a time beside processes with random bursts of 
 On separate machines the level followed the time that the host withheld: 0.4 at 1%, 0.9 at 20% and 2 at 50%. PostgreSQL instances raise it only to about 1, because their cgroup has a low weight.
 So the unfinished starts are a term of their own. A first version counted all of them. Most only wait for storage nodes, and that noise moved forks to cold nodes, so half a start for each core is free.
 
+### The machine level
+
+The probe alone left one-core machines between 9% and 63% idle at 1,500 SQLite jobs/s, and the slowest page reads were on the least idle ones. It had three faults:
+
+- A machine that lost 40% of its time to the host had the same level as a healthy busy one, and often three times as many slow reads.
+- It hardly saw PostgreSQL instances.
+- The read level was 1 to 2 on every paced node, because the deliberate wait counted as queueing. That noise raised the penalties, and brought nodes near refusals. The target now includes the interval.
+
+So `/proc/stat`, which the table above had rejected, is now a further term: the binary logarithm of the inverse idle share of the node's cores, plus four times the stolen share. The probe stays for quotas.
+Only this level removes a node from `query_urls`, because a client keeps that list for long. A probe inside the instances' cgroup was not built: cgroup v2 places whole processes.
+Nor was the duration of starts, which differs between an idle and a lightly loaded node, and so would move forks to cold nodes.
+
+On the same 100 machines at 2,000 jobs/s, the middle 80% of the query machines were 5% to 36% idle before, and 8% to 20% after. [The tail fell by a third](../measurements/placement-on-machines.md#runs-6-and-7), and a job made about two more page reads.
+For PostgreSQL it showed no gain at 300 jobs/s, and about 15% more page reads.
+
 ## The choice
 
 Each tenant has a fixed order of all query nodes: its partition's, and then the others. Its *width* is the number that share its forks. A placement compares two random nodes within the width,
@@ -70,6 +85,15 @@ And the level of the instance count was lowered from 3 to 1, because a slow node
 
 The load was the median tenant's delay. On a saturated core the fair queue gives that tenant 10 ms and the heaviest ones seconds, so 2,761 jobs failed at 1,500 jobs/s without one refusal.
 The level now follows the most overloaded tenant, and a node that limits a tenant does not pass its forks to a saturated peer. 56 then failed, but that build also needs less CPU.
+
+### Statements that have begun
+
+Two rules of the SQL threads starved lock holders. A task has a high priority until it has seen its branch, so one that returned from a page read followed up to eight new ones, at every page.
+And a stall of the host or a page fault can count as a thread's CPU time, so a one-core node found about one overrun a second, and each moved all tasks of its tenant to the background.
+A short task now resumes first, and a tenant needs two concurrent overruns.
+
+A switch alternated both rules every 15 s at 2,000 jobs/s. Page reads on background threads fell from 0.135 to 0.026 a job in one pair of periods. The share of page reads over 50 ms was 5.8%, 2.5% and 6.8% with them,
+and 7.5%, 5.4% and 4.9% without, so that shows no gain. Their effect on lock waits was not isolated.
 
 ## On one machine
 

@@ -16,6 +16,8 @@ Each was written before its run. Processes on one machine share a kernel and its
 4. On the 100 small machines again, with widths that ignore noise and with batched requests to the log: do page reads and packets fall, and do 2,000 jobs/s keep the limits?
 5. On the 12 query machines, with the standard data set, preloaded pages and warm caches: do 500 jobs/s keep the limits, also with one slow machine?
 6. On the 100 small machines: which peers get a query node's packets, how slow is a bare round trip there, and which machines make the slowest 1% of page reads?
+7. On both clusters, old and new builds on the same machines: what does the machine level gain, and which pages do the storage reads fetch?
+8. On both clusters, with page writes in events, cheaper starts and ten storage machines for PostgreSQL: do 2,000 and 500 jobs/s keep the limits, the latter also with one slow machine?
 
 ## Method
 
