@@ -228,6 +228,26 @@ pub async fn bound_instances_and_connections(major_version: u8) -> TestResult {
     Ok(())
 }
 
+/// The tenant can have two instances on each node.
+pub async fn start_on_a_peer_beyond_the_instance_limit(major_version: u8) -> TestResult {
+    let arguments = ["--postgres-max-instances=4"];
+    let fixture = Fixture::start_with_node_counts(major_version, &arguments, 1, 4).await?;
+    let names = ["a", "b", "c", "d"];
+    for name in names {
+        fixture.fork_branch("main", name, None).await;
+    }
+    let mut sessions = Vec::new();
+    for name in names {
+        // A peer that answers late is passed over for 5 s.
+        let connect = async || connect_url(&fixture.format_url(0, name), &fixture.token).await;
+        sessions.push(retry_until_success(connect, TEST_TIMEOUT).await);
+    }
+    for session in &sessions {
+        assert_eq!(run_query(session, "SELECT 1").await, "1");
+    }
+    Ok(())
+}
+
 pub async fn explain_missing_installation(major_version: u8) -> TestResult {
     let empty_directory = TempDir::new().unwrap();
     let arguments = ["--postgres-bin-dir", empty_directory.path().to_str().unwrap()];

@@ -42,12 +42,22 @@ impl Fixture {
         arguments: &[&str],
         log_node_count: usize,
     ) -> TestResult<Self> {
+        Self::start_with_node_counts(major_version, arguments, log_node_count, 2).await
+    }
+
+    pub async fn start_with_node_counts(
+        major_version: u8,
+        arguments: &[&str],
+        log_node_count: usize,
+        query_node_count: usize,
+    ) -> TestResult<Self> {
         let installation = find_installations(&[])
             .and_then(|installations| {
                 select_installation(&installations, Some(major_version)).cloned()
             })
             .map_err(|error| MissingRequirement(error.message))?;
-        let cluster = start_cluster(arguments, log_node_count).await;
+        let cluster =
+            start_cluster_with_query_nodes(arguments, log_node_count, query_node_count).await;
         let admin = match arguments.iter().position(|&argument| argument == "--tls-cert") {
             Some(index) => cluster.client.with_ca_file(arguments[index + 1].as_ref()).unwrap(),
             None => cluster.client.clone(),
@@ -155,12 +165,20 @@ fn is_machine_unsuitable(message: &str) -> bool {
 }
 
 pub async fn start_cluster(query_arguments: &[&str], log_node_count: usize) -> TestCluster {
+    start_cluster_with_query_nodes(query_arguments, log_node_count, 2).await
+}
+
+async fn start_cluster_with_query_nodes(
+    query_arguments: &[&str],
+    log_node_count: usize,
+    query_node_count: usize,
+) -> TestCluster {
     TestCluster::start_with_config(BINARY_PATH, |config: &mut LocalClusterConfig| {
         for role_config in [&mut config.controller, &mut config.storage] {
             role_config.node_count = Some(1);
         }
         config.log.node_count = Some(log_node_count);
-        config.query.node_count = Some(2);
+        config.query.node_count = Some(query_node_count);
         if query_arguments.contains(&"--memory-budget") {
             config.query.memory_budget_bytes = None;
         }

@@ -142,6 +142,7 @@ fn main() -> ExitCode {
         branches::end_sessions_on_reset_and_delete: [15],
         branches::stop_idle_instances: [15],
         branches::bound_instances_and_connections: [15],
+        branches::start_on_a_peer_beyond_the_instance_limit: [15],
         branches::explain_missing_installation: [15],
         bulk_writes::keep_pages_that_are_written_after_a_checkpoint: [15, 18],
         clients::run_stock_tools: [15, 18],

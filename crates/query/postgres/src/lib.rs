@@ -204,7 +204,7 @@ impl PostgresService {
 
     /// Returns false if a new instance of the tenant would wait too long for its start, or exceed a limit.
     pub fn try_admit_fork(&self, tenant_id: TenantId, has_free_cores: bool) -> bool {
-        self.0.registry.has_room(tenant_id, self.0.max_instance_count)
+        self.0.registry.has_room(tenant_id, self.0.max_instance_count, 0)
             && self.0.start_queue.try_admit_fork(tenant_id, has_free_cores)
     }
 

@@ -1,4 +1,4 @@
-//! Lets a peer start the instance for a login, if this node would take much longer. The login then finds that
+//! Lets a peer start the instance for a login, if this node would take much longer or has no room. The login then finds that
 //! peer as the branch's owner.
 //!
 //! Invariant: this only saves time. If both nodes take the ownership, the catalog accepts one.
@@ -28,7 +28,8 @@ pub async fn move_start(service: &Service, request: &SessionRequest, info: &Owne
         return false;
     }
     let Some(homes) = service.homes.get().and_then(|homes| homes.upgrade()) else { return false };
-    let Some(address) = homes.place_start(tenant_id).await else { return false };
+    let has_room = service.registry.has_room(tenant_id, service.max_instance_count, 1);
+    let Some(address) = homes.place_start(tenant_id, has_room).await else { return false };
     let branch = request.branch.clone();
     let request = StartInstance(SessionRequest {
         forward_count: 1,

@@ -90,11 +90,19 @@ impl Homes {
     }
 
     /// Returns the address of the peer that should start a PostgreSQL instance for a login that this node has received.
-    pub async fn place_start(self: &Arc<Self>, tenant_id: TenantId) -> Option<String> {
+    /// Unless `has_room`, this node is at or near a limit on its instances.
+    pub async fn place_start(
+        self: &Arc<Self>,
+        tenant_id: TenantId,
+        has_room: bool,
+    ) -> Option<String> {
         let (routes, own_load) = (self.get_routes(), self.local_node.measure_load());
-        if routes.keeps_work(own_load) || own_load?.start_level < MIN_MOVING_START_LEVEL {
+        if routes.keeps_work(own_load) || own_load?.start_level < MIN_MOVING_START_LEVEL && has_room
+        {
             return None;
         }
+        // Without a load, this node is no candidate.
+        let own_load = own_load.filter(|_| has_room);
         let mut candidates = self.draw_tenant_candidates(&routes, tenant_id);
         prefer_node(&mut candidates, routes.own_id?, START_MOVE_PENALTY);
         let work = ForkWork { tenant_id, needs_instance: true };

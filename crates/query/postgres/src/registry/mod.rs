@@ -172,15 +172,15 @@ impl Registry {
         self.0.lock().instances.len()
     }
 
-    /// Returns whether a login to a new branch of the tenant will probably find an instance to take or to evict.
-    pub fn has_room(&self, tenant_id: TenantId, max_count: usize) -> bool {
+    /// Returns whether the connected instances and `added_count` more of the tenant's leave a reserve for later logins.
+    pub fn has_room(&self, tenant_id: TenantId, max_count: usize, added_count: usize) -> bool {
         let registry = self.0.lock();
         let is_within_limit = |count: usize, limit: usize, tenant_id: Option<TenantId>| {
             let limit = limit - limit / RESERVED_INSTANCE_DIVISOR;
             let connected_instances = registry.instances.iter().filter(|(key, instance)| {
                 tenant_id.is_none_or(|id| id == key.0) && instance.0.borrow().lease_count > 0
             });
-            count <= limit || connected_instances.count() <= limit
+            count + added_count <= limit || connected_instances.count() + added_count <= limit
         };
         let tenant_count = registry.tenants.get(&tenant_id).map_or(0, |(_, count)| *count);
         is_within_limit(registry.instances.len(), max_count, None)
