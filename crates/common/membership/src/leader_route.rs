@@ -30,6 +30,8 @@ const MAX_OVERLOAD_DURATION: Duration = Duration::from_secs(60);
 /// member either names the same leader, or is the successor of a leader that is paused or cut off.
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
+/// A large record is not sent again with less time left, because an unanswered copy makes its outcome unknown.
+const MIN_RESPONSE_TIMEOUT: Duration = Duration::from_millis(500);
 const PROBE_RESERVATION_TIMEOUT: Duration = Duration::from_millis(200);
 const ROUTE_SEARCH_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -173,7 +175,9 @@ impl LeaderRoute {
                     Some(attempt) = attempts.next() => (attempt, true),
                     Some((address, result)) = leader_probes.next() => match result {
                         Ok(()) => {
-                            attempts.push(send_request(address));
+                            if Instant::now() + MIN_RESPONSE_TIMEOUT < deadline {
+                                attempts.push(send_request(address));
+                            }
                             continue;
                         }
                         Err(error) => ((address, Err(error)), false),
