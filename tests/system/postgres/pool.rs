@@ -297,6 +297,12 @@ pub async fn refuse_clients_beyond_the_memory(major_version: u8) -> TestResult {
     assert_contains(&error, "53300 too many pooled clients");
     assert_eq!(run_query(&clients[0], "SELECT length(repeat('x', 1000000))").await, "1000000");
     assert_eq!(run_query(&clients[1], "SELECT repeat('x', 100000)").await.len(), 100_000);
+    // The statements of more clients than the pool has backends still fit.
+    let mut statements = Vec::new();
+    for client in &clients[..100] {
+        time::timeout(TEST_TIMEOUT, client.query_typed("SELECT 1", &[])).await.unwrap().unwrap();
+        statements.push(client.prepare("SELECT 2").await.unwrap());
+    }
     drop(clients);
     wait_until(async || connect_url(&url, &fixture.token).await.is_ok(), TEST_TIMEOUT).await;
     Ok(())

@@ -1,6 +1,7 @@
 //! Charges pooled clients to their tenant and to the node's memory account.
 //!
-//! Invariant: logins and prepared statements leave a part of the tenant's limit to the buffers of its open clients.
+//! Invariant: logins leave a part of the tenant's limit to the statements and buffers of its open clients. A client
+//! whose statement does not fit keeps its backend, so a few of those would block all others.
 
 use std::sync::Arc;
 
@@ -14,7 +15,10 @@ use pagefork_types::{Result, TenantId, error};
 const CLIENT_BYTES: usize = 24 << 10;
 /// What the owner needs in addition for a client of another query node.
 const FORWARDING_BYTES: usize = 24 << 10;
-const BUFFER_HEADROOM_DIVISOR: usize = 8;
+/// Logins leave this fraction of the tenant's limit.
+const LOGIN_HEADROOM_DIVISOR: usize = 8;
+/// Named statements leave this one. A client has one unnamed statement, which counts like a buffer.
+const STATEMENT_HEADROOM_DIVISOR: usize = 32;
 
 #[derive(Clone)]
 pub struct PoolMemory(Arc<Limiter>);
@@ -31,13 +35,29 @@ impl PoolMemory {
 
     pub fn admit_client(&self, tenant_id: TenantId, is_forwarded: bool) -> Result<Permit> {
         let client_bytes = CLIENT_BYTES + usize::from(is_forwarded) * FORWARDING_BYTES;
-        (self.acquire_spare_bytes(tenant_id, client_bytes))
+        let headroom_bytes = self.0.get_limit().per_tenant / LOGIN_HEADROOM_DIVISOR;
+        (self.acquire_bytes(tenant_id, client_bytes, headroom_bytes))
             .map_err(|cause| error!(QuotaExceeded, "too many pooled clients: {}", cause.message))
     }
 
-    pub fn acquire_spare_bytes(&self, tenant_id: TenantId, size_bytes: usize) -> Result<Permit> {
+    pub fn acquire_statement_bytes(
+        &self,
+        tenant_id: TenantId,
+        size_bytes: usize,
+        is_named: bool,
+    ) -> Option<Permit> {
+        let headroom_bytes = self.0.get_limit().per_tenant / STATEMENT_HEADROOM_DIVISOR;
+        self.acquire_bytes(tenant_id, size_bytes, usize::from(is_named) * headroom_bytes).ok()
+    }
+
+    fn acquire_bytes(
+        &self,
+        tenant_id: TenantId,
+        size_bytes: usize,
+        headroom_bytes: usize,
+    ) -> Result<Permit> {
         let mut permit = self.create_buffer_permit(tenant_id);
-        permit.grow_leaving(size_bytes, self.0.get_limit().per_tenant / BUFFER_HEADROOM_DIVISOR)?;
+        permit.grow_leaving(size_bytes, headroom_bytes)?;
         Ok(permit)
     }
 

@@ -49,17 +49,17 @@ impl StatementStore {
         Self { memory, tenant_id, texts: Mutex::default() }
     }
 
-    fn reserve_memory(&self, byte_count: usize) -> Option<Permit> {
-        self.memory.acquire_spare_bytes(self.tenant_id, byte_count).ok()
+    fn reserve_memory(&self, byte_count: usize, is_named: bool) -> Option<Permit> {
+        self.memory.acquire_statement_bytes(self.tenant_id, byte_count, is_named)
     }
 
     /// Returns `None` if the store is full.
-    pub fn store_text(&self, text: &[u8], is_shared: bool) -> Option<Arc<QueryText>> {
+    pub fn store_text(&self, text: &[u8], is_named: bool) -> Option<Arc<QueryText>> {
         let copy_text = || {
-            let _memory = self.reserve_memory(ENTRY_BYTES + text.len())?;
+            let _memory = self.reserve_memory(ENTRY_BYTES + text.len(), is_named)?;
             Some(Arc::new(QueryText { bytes: Bytes::copy_from_slice(text), _memory }))
         };
-        if !is_shared {
+        if !is_named {
             return copy_text();
         }
         let mut texts = self.texts.lock();
@@ -74,8 +74,9 @@ impl StatementStore {
         text: Arc<QueryText>,
         parameter_types: Box<[u8]>,
         column_hash: u64,
+        is_named: bool,
     ) -> Option<Definition> {
-        let _memory = self.reserve_memory(ENTRY_BYTES + parameter_types.len())?;
+        let _memory = self.reserve_memory(ENTRY_BYTES + parameter_types.len(), is_named)?;
         Some(Definition { text, parameter_types, column_hash, _memory })
     }
 

@@ -139,7 +139,12 @@ impl Session {
         let (backend, backend_number) = (&mut self.backend, self.backend_number);
         match backend.pending.pop_front() {
             Some(Request::Parse { name, text: Some(text), parameter_types }) => {
-                let definition = self.store.create_definition(text, parameter_types, column_hash);
+                let definition = self.store.create_definition(
+                    text,
+                    parameter_types,
+                    column_hash,
+                    !name.is_empty(),
+                );
                 if let Some(definition) = definition {
                     self.unstored_names.remove(&name);
                     self.statements.insert(name, Statement { definition, backend_number });
