@@ -34,6 +34,9 @@ Both clients derive a pooled URL only by replacing the endpoint's ID in `host` w
 The first version forked and then reset. A model tester found that the fork got the tenant's default TTL, stayed after a failed reset, and could lack the last commits. Now the replaced
 timeline is undeleted under the new name. A fork remains only for callers and branches that cannot undelete.
 
+The unmodified action 6.1.1 created and reused a branch with a `fork` token. Its `db_url` was direct and its `db_url_pooled` pooled, and both sessions ended 1.7 s after the key's revocation.
+It is in no package registry, so the tests only repeat its requests.
+
 ## Tokens
 
 The password is a new `write` token for the one branch. Returning the API key would put a credential for production into each preview deployment.

@@ -24,5 +24,7 @@ The cache does not grow beyond its former 12 parts while the shares are empty. T
 
 ## What is not counted
 
-A connection's charge is a constant: 2,500 idle forwarded PostgreSQL connections took 51 MiB, or 21 KiB each. The buffers of a busy one can reach 256 KiB.
+A connection's charge is a constant: 5,000 idle forwarded PostgreSQL connections took 64 MiB, or 13 KiB each. The buffers of a busy one can reach 256 KiB.
+The process's own memory is outside the budget, as before. A node with a full cache and no load had 627 MiB resident, of which the account knew 384 MiB and up to 96 MiB of indexes. So a node whose
+shares are all full exceeds its budget by about 150 MiB. Each tenant's schema read through Neon's API can take 16 MiB, uncounted.
 With a budget below 819 MiB, the limit for requests stays at 128 MiB so that the largest request fits, and the account grows by the difference.
