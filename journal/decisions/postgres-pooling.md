@@ -81,3 +81,5 @@ One Node.js process ran the following, and checked every result. The machine los
 | Then 100 kB from and to each | 3.5 s | 413 MiB |
 | Both, beside a page cache that SQLite had filled | 1.6 s, 1.2 s and 4.9 s | 853 MiB |
 | 5,000 clients of another node | They connected in 2.1 s, and inserted in 1.2 and 1.7 s | 277 MiB |
+
+After the fix of the stall, the 5,000 clients of another node also exchanged their 100 kB, in 9.6 and 12.9 s and with a peak of 588 MiB. Those two runs used an unoptimized build on shared cores.

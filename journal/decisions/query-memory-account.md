@@ -12,6 +12,7 @@ SQLite's idle connections (3), comparisons of branches (1) and client connection
 
 A change of a share is the same compare-and-swap as before, followed by a load from the same cache line. The account's lock is taken only when a share crosses a step, which is 2 MiB by default.
 A share returns its grant three steps late, so a load at a boundary does not alternate.
+In one profile of `bench branch-jobs --rate 500`, which included its setup and was stopped after 90 s, `MemoryShare` had 0.05% of 206,000 samples, and that includes the former counters' work. No old and new builds were timed.
 
 ## Who is refused first
 
