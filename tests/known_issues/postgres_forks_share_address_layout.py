@@ -7,8 +7,8 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from backup_support import SINGLE_NODES
-from checkpointer_support import list_checkpointer_pids
 from harness import IS_CONTROL, check_promise, run_script, start_cluster
+from instance_support import list_postmaster_pids
 from postgres_support import create_branch, create_tenant, open_session
 
 # An instance starts without a zygote if that answers late.
@@ -28,9 +28,9 @@ def main() -> None:
             if IS_CONTROL or index == 0:
                 create_tenant(cluster, tenant, 18)
             create_branch(cluster, tenant, branch)
-            earlier_pids = list_checkpointer_pids(cluster)
+            earlier_pids = list_postmaster_pids(cluster)
             sessions.enter_context(open_session(cluster, tenant, branch))
-            [pid] = list_checkpointer_pids(cluster) - earlier_pids
+            [pid] = list_postmaster_pids(cluster) - earlier_pids
             stack_end = read_stack_end(pid)
             check_promise(stack_end not in stack_ends, f"the instances of {branch} and of an earlier branch have stack_end={stack_end}")
             stack_ends.add(stack_end)
