@@ -122,7 +122,7 @@ The count was chosen over the delay, so that a small node with a long round trip
 
 ## What failed
 
-Quiet, at 1,950 to 2,000 jobs/s. A cell has one figure for each run, after that of the same run without the change.
+Quiet, at 1,950 to 2,000 jobs/s. Two figures are those of two runs.
 
 | Idea | Result |
 |---|---|
@@ -149,3 +149,14 @@ The rest fits the smaller batches since 1b04a0ac. From 1,500 to 2,500 offered jo
 
 A query node's heap uses them. On the busy VM, whose memory was fragmented, their faults compacted memory for several milliseconds, and the monitor replaced 116 SQL threads as overrunning in 1.5 s while the caches filled.
 On one node it replaced 93 in the first 5 s, and 36 in the next minute. Nothing faults those pages in ahead of the SQL threads.
+
+Huge pages on log and storage nodes are an open question. One quiet run with them had lookups of 1.4 ms and writes of 6.8 at 1,950 jobs/s, and two without them had 2.9 to 3.0 and 9.8 to 10.5, at the same CPU time.
+That setting cannot change within a run, so the host may be the cause. They stay off because of [their stalls](storage-isolation.md#huge-pages).
+
+## What stands in the way
+
+- **135 per core-second** allows 7.4 ms a job. With the prefetching a job takes 10.4 to 10.9 ms at 2,000 a second, of which the query nodes have 7.9 to 8.2. No row of their profile exceeds 1.2 ms.
+- **2,500 a second** then needs 27 or more of the 32 cores with the generator's, and threads wait for CPUs from 22 on. Separate CPUs completed that rate, but 10% of the writes took over 20 ms.
+
+**Not measured:** the merged commits against d13ccc8c, any run on the standard data, the hot branch, and one client's latency. The second batch of lookups was timed only as the experiment's delay.
+Storage and log nodes have the new allocator, and their CPU time did not change visibly.
