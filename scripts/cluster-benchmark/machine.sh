@@ -105,6 +105,7 @@ ulimit -n "$(ulimit -Hn)"
 
 case $command in
   start)
+    (($# == 0)) || { echo "error: start takes no FLAG; put the node's flags into its line of INVENTORY" >&2 && exit 2; }
     echo "$host $role $(nproc)" >"$output_directory/machine.txt"
     mkdir -p "$data_directory"
     [[ $role == generator ]] || start_node

@@ -96,7 +96,7 @@ pub async fn run_sql(options: SqlOptions) -> Result<TargetReport<SqlFigures>> {
             1.3,
         ),
         Target::require_at_least("cold scan MB/s", pagefork.cold_scan_megabytes_per_second, 500.0),
-        Target::require_at_least("load MB/s", pagefork.load_megabytes_per_second, 100.0),
+        Target::require_at_least("load MB/s", pagefork.load_megabytes_per_second, 250.0),
     ];
     let figures = SqlFigures { pagefork, local_file, bare_append };
     Ok(TargetReport::new("sql", figures, cluster.get_verified_page_count(), targets))

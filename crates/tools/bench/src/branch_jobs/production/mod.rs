@@ -32,7 +32,7 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
 const SAMPLES_PER_PROGRESS_LINE: u64 = 6;
 /// A load outlasts a restart or a lost node.
 const LOAD_RETRY_DURATION: Duration = Duration::from_secs(300);
-/// Together they read about 150 pages a second of uniformly chosen tenants, nearly all of which are idle.
+/// Together they read up to 200 pages a second of uniformly chosen tenants, nearly all of which are idle.
 const QUIET_PROBER_COUNT: usize = 10;
 
 #[derive(Debug, Serialize)]
