@@ -53,3 +53,12 @@ catalogs in between. Every insert was delivered, and every acknowledged slot rem
 The author also paused each of two owners for 9 s under four writers, with `pg_recvlogical` on version 18. It received exactly the table's 2,268 rows.
 
 Not run: full disks. On full disks, a branch whose setting was turned off cannot start until the removal of its slots is stored.
+
+## One unexplained failure
+
+`stream_every_commit_through_kills_of_the_owner` timed out once in its first 20 runs on version 15, and in none of 20 on version 18. After both takeovers, one of the two consumers
+did not receive the last row within 120 s. The test recorded neither which one, nor the subscriber's log. With those added, 234 further runs passed, 10 to 16 at a time.
+
+The likely cause is unconfirmed. `process_syncing_tables_for_sync` drops the slot of a table's first copy before it commits that table's state. If the drop is applied
+and its response is lost, the subscriber then needs a slot that no longer exists. The test's first kill comes at about that time, and the persist makes that window longer
+than on a stock server. The test is unchanged. The next step is to print both consumers' logs at the timeout, and to cut the connection at that command on a stock publisher.
