@@ -56,9 +56,12 @@ async fn limit_each_role_to_its_routes() {
         (AdminRole::Backup, "/v1/token"),
         (
             AdminRole::Metrics,
-            "/metrics /v1/cluster /v1/cluster/metrics /v1/token T/usage /v1/usage /v1/top",
+            "/metrics /v1/cluster /v1/cluster/metrics /v1/token T/usage /v1/usage /v1/usage/totals /v1/top",
         ),
-        (AdminRole::Provisioning, "/v1/token /v1/tenants T T/undelete T/usage /v1/usage /v1/top"),
+        (
+            AdminRole::Provisioning,
+            "/v1/token /v1/tenants T T/undelete T/usage /v1/usage /v1/usage/totals /v1/top",
+        ),
     ] {
         let client = create_operator(&cluster, &format!("{role:?}"), role).await;
         let own_routes = own_routes.replace('T', "/v1/tenants/{tenant}");

@@ -41,7 +41,10 @@ fn check_value(document: &Value, schema: &Value, value: &Value) -> Result<(), St
         }
     }
     for (name, field) in value.as_object().into_iter().flatten() {
-        let schema = parts.iter().find_map(|part| part["properties"].get(name));
+        let schema = parts.iter().find_map(|part| {
+            let map_value = part.get("additionalProperties").filter(|it| it.is_object());
+            part["properties"].get(name).or(map_value)
+        });
         check_value(document, schema.ok_or(format!("field {name} is not documented"))?, field)?;
     }
     value
