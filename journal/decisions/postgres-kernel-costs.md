@@ -57,7 +57,7 @@ The vCPUs waited 3 to 14 s for their host in a round of the first two variants, 
 | 64 shares, and a prioritized parent | 42, 28, 20 | 142, 93, 116 | 345, 232, 285 | 10.2, 10.0, 10.1 | 49, 49, 48 |
 | **512 shares, and a prioritized parent** | 19, 19, 19 | 29, 28, 32 | 105, 98, 114 | 11.0, 10.8, 10.8 | 42, 42, 43 |
 
-Neither change suffices alone. The small estimates postpone the point at which the search ends, and the weight keeps a backend from starving beyond it.
+Neither change suffices alone, and [with standard lifetimes](../measurements/postgres-job-with-standard-lifetimes.md) both do not reach 200 jobs/s within the limits. The small estimates postpone the point at which the search ends, and the weight keeps a backend from starving beyond it.
 
 [Earlier runs](postgres-lifecycle.md#a-fair-cpu-share-for-instances) had rejected a higher weight, before the nodes' threads had short time slices. `bench noisy-neighbor --noisy-engine postgres --phases runaway-queries --quiet-tenants 40 --storage-cores 0 --phase-seconds 10 --calibration-seconds 2`
 alternated twice on 8 cores of a busy machine, with 47 s stolen from it in all. The quiet p99 page read was 17 and 27 ms with 64 shares, and 18 and 22 with 512. The p99 commit was 129 and 121, and 119 twice. That would miss a small difference.
