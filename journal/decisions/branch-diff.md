@@ -29,6 +29,7 @@ A leaf that moved to another table is thus reached on one side only, and is read
 Equal bytes are equal rows only if the definitions are equal or differ by added columns.
 
 A throwaway script compared 336 diffs of random changes with exported files, for pages of 512 to 16,384 bytes and each `auto_vacuum` mode. None differed.
+A model tester compared 392 more with the full comparison, across schema changes, FTS5 and resets, with the same result. Commits of the extension were not tried.
 
 ## Bounded memory
 

@@ -29,3 +29,11 @@ A connection's charge is a constant: 5,000 idle forwarded PostgreSQL connections
 The process's own memory is outside the budget, as before. A node with a full cache and no load had 627 MiB resident, of which the account knew 384 MiB and up to 96 MiB of indexes. So a node whose
 shares are all full exceeds its budget by about 150 MiB. Each tenant's schema read through Neon's API can take 16 MiB, uncounted.
 With a budget below 819 MiB, the limit for requests stays at 128 MiB so that the largest request fits, and the account grows by the difference.
+
+## Open: freed memory
+
+A model tester ran 24 SQLite clients of four tenants with values of 8 to 40 MB, two PostgreSQL loads and a quiet writer against a budget of 512 MiB.
+Only the large statements were refused, no quiet commit failed, and every share returned to under 1 MB. The account's own refusal was not reached, because SQLite's limit came first.
+
+**The process peaked at 1,149 MB, and still had 1,021 MB of anonymous memory 25 s later.** d13ccc8c had 1,255 and 1,127 MB. Only log and storage nodes call `limit_resident_memory`, which returns freed memory near the budget.
+With that call on the query node, an unoptimized build peaked at 746 MB and ended at 478, but that build also ran far fewer statements. The call is not merged, because its cost for the branch job was not measured.

@@ -18,3 +18,12 @@ Two cases changed the first design:
 
 - A migration tool can handle SIGTERM by stopping with status 0. A setup now counts as failed whenever the runner has received a signal.
 - With a broken migration, a hundred waiting runs would each claim and fail in turn. After two failures of others, a run executes the setup on its own fork.
+
+## Without a key
+
+On d13ccc8c, 64 and 200 forks that built the same index at once all succeeded, in 22 and 57 s on a busy machine. The queue for SQL memory already admits them a few at a time, so nothing was added.
+
+## Checks
+
+A model tester killed and paused runners, killed the log and query nodes beside eight waiting runs, and reset the parent during a setup, on both engines. No failed or foreign setup was used.
+A reset of the parent fails the run that holds the claim. A token's revocation during a setup was not tried.
