@@ -279,19 +279,13 @@ pub async fn keep_the_version_of_each_branch(major_version: u8) -> TestResult {
 
 pub async fn release_the_locks_without_a_switch(major_version: u8) -> TestResult {
     let fixture = start_fixture(major_version, CREATE_ACCOUNTS).await?;
-    // Each of these statements takes a transaction ID, and no table's lock.
-    let take_transaction_ids = async {
-        loop {
-            let session = fixture.connect(0, "main").await;
-            while try_query(&session, "SELECT pg_current_xact_id()").await.is_ok() {}
-        }
-    };
+    // This transaction has an ID and no table's lock. The command takes it for its own, and does not end it.
+    let holder = fixture.connect(0, "main").await;
+    let sql = "SET application_name = 'pagefork import'; BEGIN; SELECT pg_current_xact_id()";
+    run_query(&holder, sql).await;
     let mut command = create_upgrade_command(&fixture, "main");
-    let output = tokio::select! {
-        result = try_command(&mut command) => result.unwrap_err(),
-        () = take_transaction_ids => unreachable!(),
-    };
-    assert_contains(&output, "sessions kept writing");
+    assert_contains(&try_command(&mut command).await.unwrap_err(), "sessions kept writing");
+    run_query(&holder, "COMMIT").await;
     assert_no_remains(&fixture).await;
 
     // The command waits for this transaction, which it takes for its own, and is suspended meanwhile.
