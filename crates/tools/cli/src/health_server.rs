@@ -1,12 +1,20 @@
 //! The HTTP endpoints of `node --health-listen`. They need no token, and work before the node has joined.
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use anyhow::Result;
-use axum::{Router, extract::State, http::StatusCode, routing::get};
+use axum::{Router, extract::State, http::StatusCode, routing::get, serve::Listener};
 use futures_util::{FutureExt, future::BoxFuture};
+use hyper::server::conn::http1;
+use hyper_util::{rt::TokioIo, service::TowerToHyperService};
 use pagefork_platform::TcpNetwork;
 use tokio_util::sync::CancellationToken;
+
+/// A connection serves one request, and is closed after this time in any case.
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
 
 type ReadinessCheck = Box<dyn Fn() -> BoxFuture<'static, pagefork_types::Result<()>> + Send + Sync>;
 
@@ -27,9 +35,18 @@ impl HealthState {
 }
 
 pub async fn start_health_server(address: &str, state: Arc<HealthState>) -> Result<()> {
-    let listener = TcpNetwork::bind_listener(address).await?;
+    let mut listener = TcpNetwork::bind_listener(address).await?;
     let router = Router::new().route("/livez", get("ok\n")).route("/healthz", get(check_readiness));
-    tokio::spawn(axum::serve(listener, router.with_state(state)).into_future());
+    let service = TowerToHyperService::new(router.with_state(state));
+    tokio::spawn(async move {
+        loop {
+            let (stream, _) = Listener::accept(&mut listener).await;
+            let connection = http1::Builder::new()
+                .keep_alive(false)
+                .serve_connection(TokioIo::new(stream), service.clone());
+            tokio::spawn(tokio::time::timeout(CONNECTION_TIMEOUT, connection));
+        }
+    });
     Ok(())
 }
 

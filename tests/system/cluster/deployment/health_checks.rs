@@ -5,6 +5,7 @@ use std::net::Ipv4Addr;
 use pagefork_launcher::PortReservations;
 use pagefork_sdk::{ApiClient, Method};
 use pagefork_test_support::{NodeRole, TEST_TIMEOUT, TestCluster, use_single_nodes, wait_until};
+use tokio::{io::AsyncReadExt, net::TcpStream, time::timeout};
 
 async fn wait_for_response(client: &ApiClient, path: &str, status: u16, expected_text: &str) {
     let has_response = async || {
@@ -24,6 +25,7 @@ async fn report_liveness_and_readiness_of_every_role() {
     })
     .await;
     let (mut ports, mut clients) = (PortReservations::default(), Vec::new());
+    let mut idle_connections = Vec::new();
     let roles = [NodeRole::Controller, NodeRole::Log, NodeRole::Storage, NodeRole::Query];
     let node_ids = roles.map(|role| cluster.list_node_ids(role)[0]);
     for node_id in node_ids {
@@ -33,6 +35,7 @@ async fn report_liveness_and_readiness_of_every_role() {
         let client = ApiClient::new(&format!("http://127.0.0.1:{port}"), "unused").unwrap();
         wait_for_response(&client, "/healthz", 200, "ok").await;
         clients.push(client);
+        idle_connections.push(TcpStream::connect((Ipv4Addr::LOCALHOST, port)).await.unwrap());
     }
     let ([controller_id, log_id, storage_id, _], [_, log, storage, _]) = (node_ids, &clients[..])
     else {
@@ -54,4 +57,8 @@ async fn report_liveness_and_readiness_of_every_role() {
     wait_for_response(storage, "/livez", 200, "ok").await;
     cluster.start_node(controller_id).await.unwrap();
     wait_for_response(storage, "/healthz", 200, "ok").await;
+
+    // The query node has not restarted, so only its timeout closes this connection.
+    let read_result = timeout(TEST_TIMEOUT, idle_connections[3].read(&mut [0])).await;
+    assert_eq!(read_result.unwrap().unwrap(), 0);
 }
