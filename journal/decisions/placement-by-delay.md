@@ -110,4 +110,4 @@ Without a slow node, an earlier version with larger penalties had 758 ms at 20 j
 
 A proportional rule needs a large difference to move much: the former one moved two thirds of the ranges only at three times the latency. Now each storage node has a penalty that integrates its excess over
 1.3 times the latency of the segment's other replicas. It applies to all of the node's segments, so quiet segments make room for a hot one.
-Only unit tests isolate its effect. Reads cannot go beyond the three replicas, and the busiest storage machines [still saturate](../measurements/placement-on-machines.md#sqlite).
+Only unit tests isolate its effect. Reads cannot go beyond the three replicas, and the busiest storage machines [still saturate](../measurements/placement-on-machines.md#sqlite-runs-2-and-4).

@@ -1,7 +1,7 @@
 # Placement by delay on separate machines
 
-PostgreSQL kept the limits at 400 jobs/s on 96 query cores; 427a936c kept them at no rate. At 500 no job fails, but **the first row misses its limit,** and it does so at 300 too while one machine is slow.
-SQLite completes 1,500 jobs/s on 100 small machines, and **keeps the limits at no rate.** No answer was wrong.
+In [the last runs](#run-8), PostgreSQL kept the limits at 500 jobs/s on 96 query cores with a third of the standard data, also with one slow machine. With the standard data **its first row misses the limit,** at 475 ms.
+SQLite completed 2,000 jobs/s on one set of 100 small machines and 1,840 on a slower set, and **misses the limits at both.** It kept those of the first row and the commit at 1,000 to 1,500, and that of page reads only at 500. So 500 machines were not run. No answer was wrong.
 
 ## Questions
 
@@ -32,7 +32,7 @@ A *slow* machine had a real-time process on each core that ran for 2 ms in every
 PostgreSQL 15 ran 100 tenants with `--data-megabytes 2000`, which is 3.7 GB, and standard depths and lifetimes. The standard data was tried in run 5, and did not fit four storage disks of 8 GiB.
 SQLite ran the standard data, with segments of 256 MiB, 512 MiB of cache on query nodes and 120 MiB on storage nodes. All four shards loaded at once, and no node was drained.
 
-## PostgreSQL
+## PostgreSQL, runs 1, 3 and 5
 
 12 query machines of 8 cores, 4 storage and 3 or 6 log machines of 4, and a controller. With `--follow-urls`, the generator now sends a tenant's other requests to its `query_urls`; earlier runs sent them to any node.
 
@@ -110,7 +110,7 @@ Bold rates kept the limits.
 4. **Round trips.** A typical fork takes 30 ms, of which its append is 8. It waits twice for the parent's owner.
 5. In run 3 every node was at 7/8 of its default instance limit, with 18 to 23 of 32 GB free, so idle forks stopped and started again.
 
-## SQLite
+## SQLite, runs 2 and 4
 
 3 controllers, 5 log machines of four cores, and 24 storage and 68 query machines of one core in run 2. Run 4 had 22 and 70.
 
@@ -168,3 +168,157 @@ A one-core machine is saturated at about 75%, because its host takes the rest. N
    Those go to `query_urls`, whatever the load there.
 3. **The busiest storage machines are saturated from 1,500 jobs/s,** while the least busy has 29%. A read can use only its segment's three replicas. Further replicas for a hot segment, or striping, were not built.
 4. **Stolen time.** Even at 400 jobs/s the slowest tenth of the query machines lose 40%, and still receive their share of the requests to `query_urls`.
+
+## Runs 6 and 7
+
+The old build is d13ccc8c. The new one adds [the machine level](../decisions/placement-by-delay.md#the-machine-level), and had the rules for resumed statements switched off half of the time.
+A program on each one-core machine read its counters every 15 s, and sent three UDP packets a second to echo servers on the storage machines. It took about 1% of a core.
+A range covers the four generators, where their reports were not merged.
+
+| Run; storage and query machines; segments | Build | Offered jobs/s | Refused; failed | p99 first row; commit (ms) | Page reads; bare round trips over 20 ms |
+|---|---|---|---|---|---|
+| 6; 22 and 70; 256 MiB | Old | 500 | 0; 0 | 64 to 81; 39 to 54 | 0.7%; 0.4% |
+| | | 1,000 | 0; 0 | 89 to 183; 66 to 253 | 3.5%; 0.8% |
+| | | 1,000 | 0; 0 | 85 to 101; 60 to 69 | 1.4%; 0.9% |
+| | | 1,500 | 0; 0 | 112 to 114; 78 to 83 | 5.7%; 1.7% |
+| 7; 19 and 73; 64 MiB | New | 1,000 | 0; 0 | 130 to 176; 88 to 133 | 1.5%; 1.4% |
+| | | 1,500 | 0; 0 | 146 to 170; 104 to 131 | 5% to 9%; 1% to 3% |
+| | | 2,000, for 90 s | 0.03%; 0 | 225 to 285; 164 to 220 | 17% to 29%; 5% to 9% |
+| The same machines | Old | 1,000 | 0; 0 | 116 to 208; 83 to 135 | 2% to 6%; 0% to 2% |
+| | | 1,500 | 0; 0 | 135 to 235; 99 to 239 | 11%; 3% |
+| | | 2,000, for 30 s | 0.8%; 0 | 326 to 491; 238 to 308 | 17% to 23%; 3% to 5% |
+
+Runs 6 and 7 count failures only until each period's end, except at 2,000 with the new build. The old build kept the limits at 500 jobs/s for those 30 s, which no other run repeated.
+
+At 1,500 jobs/s in run 6, a job's packets at the query machines were:
+
+| Peer | Sent | Received | Sent without data |
+|---|---|---|---|
+| Clients | 37.8 | 37.7 | 3.8 |
+| Storage nodes | 22.6 | 17.9 | 5.6 |
+| Log nodes | 13.1 | 11.8 | 2.5 |
+| Query nodes | 4.4 | 4.4 | 1.5 |
+
+The tunnel's threads took 11 ms a job for those 150 packets. The node's socket thread took 8 ms in 135 wake-ups, and the monitor of its SQL threads 0.7 ms.
+With segments of 256 MiB the storage machines were 19% to 80% idle at that rate, and with 64 MiB 13% to 59%, although there were three fewer.
+
+The PostgreSQL cluster of run 7 collapsed at 500 jobs/s with both builds: the busiest tenants' WAL waited for their backlog, on four storage disks that were three quarters full.
+[The production run](production-shape.md) met the same stall, and run 8 has its fixes.
+
+### Where the time goes at 2,000 SQLite jobs/s, in run 7
+
+| Phase | Half done | 90% | Last | The last machine |
+| --- | --- | --- | --- | --- |
+| A node's start | 0.6 s | 0.8 s | 1.0 s | No. 16 |
+| A shard's load | 27.6 s | 45.5 s | 45.5 s | No. 100 |
+
+1999 jobs/s succeeded on 100 machines, at 36.2 ms of CPU a job. The limit is 20291 jobs/s: 5 ms a job on the 101 cores that the hosts left. 52 jobs failed, of which 52 were refused. The p99 was 267 ms to the first row, 197 for a commit and 100.0 for a page read. A job made 21.3 of those.
+
+| Phase | Half done | 90% | Last | The last machine |
+| --- | --- | --- | --- | --- |
+| A query node's mean request | 31.0 ms | 46.5 ms | 80.2 ms | No. 56 |
+
+| Request | Count | Typical, ms | Slowest 1%, ms |
+| --- | --- | --- | --- |
+| fork | 179991 | 14.6: append 13.30, thread 0.57, other 0.39, compute 0.35 | 118.1: append 64.16, other 39.43, thread 11.85 |
+| rest | 187706 | 14.3: append 12.67, other 0.82, thread 0.59 | 71.3: append 55.30, other 6.24, thread 5.23, page_read 1.87, lookup 1.84 |
+| sqlite_read | 4692453 | 14.7: lookup 11.96, thread 1.43, page_read 1.10 | 270.2: thread 168.30, page_read 62.80, lookup 34.19 |
+| sqlite_write | 1210807 | 31.9: append 20.57, lookup 3.91, thread 3.86, page_read 2.74, compute 0.79 | 373.5: thread 208.14, append 67.86, page_read 52.69, lookup 22.07, lock 11.49, compute 11.14 |
+
+| Machines | Node | Other programs | Interrupts | Disk wait | Stolen | Idle | Least, median and most busy | The busiest | Node ms a job | Packets sent a job | Most MB/s sent |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 3 controller | 4% | 7% | 1% | 0% | 6% | 83% | 8%, 8%, 19% | No. 0 | 0.1 | 0 | 0 |
+| 4 generator | 0% | 31% | 5% | 0% | 7% | 57% | 31%, 37%, 42% | No. 100 | 0.0 | 39 | 19 |
+| 5 log | 22% | 16% | 5% | 4% | 8% | 46% | 39%, 39%, 48% | No. 3 | 2.2 | 15 | 23 |
+| 73 query | 40% | 23% | 7% | 0% | 13% | 17% | 45%, 71%, 76% | No. 86 | 14.5 | 91 | 2 |
+| 19 storage | 25% | 33% | 8% | 1% | 12% | 21% | 56%, 68%, 74% | No. 13 | 2.3 | 22 | 13 |
+
+| Query machines | Requests each | Node | Other programs | Interrupts | Disk wait | Stolen | Idle | Mean request, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Up to 90% | 87516 | 40% | 23% | 7% | 0% | 13% | 18% | lookup 12.71, page_read 6.06, thread 5.25, append 4.89, compute 0.62 |
+| The last | 72799 | 41% | 24% | 7% | 0% | 15% | 12% | thread 21.65, lookup 18.23, page_read 11.59, append 7.76 |
+
+## Run 8
+
+The build is e55d70b1, with an experiment that no flag enabled. Both clusters ran at the same time, on separate machines.
+
+### PostgreSQL
+
+12 query machines of 8 cores with 900 MiB of cache, 6 log machines of 4, and 10 storage machines of 3.
+
+| Data | Offered jobs/s | Seconds | Refused; failed | p99 first row; commit; page read (ms) |
+|---|---|---|---|---|
+| 3.7 GB | **400** | 42 | 0; 0 | 331; 52; 15 |
+| | 500 | 42 | 0; 0 | 401; 76; 15 |
+| | **500** | 42 | 0; 0 | 266; 46; 15 |
+| | **500, one slow** | 42 | 0; 0 | 276; 49; 15 |
+| The standard data, 10.9 GB | 500 | 75 | 0; 0 | 475; 100; 20 |
+| | 500 | 75 | 1; 0 | 481; 96; 20 |
+| | 500, one slow | 60 | 7; 0 | 1,452; 330; 50 |
+
+The real-time processes took 64% to 68% of the slow machine in the fourth row, and its requests fell to 20% of the previous period's. They had stayed at 40% in run 5.
+With the standard data a job made 31 to 34 page reads instead of 15. The hosts also withheld 30% to 55% from one or two query machines and from one generator for much of that time.
+In the last row that generator was saturated, with a p99 dispatch delay of 245 ms, so the row does not measure the cluster. These two causes were not separated.
+
+With 3.7 GB and one slow machine, No. 125:
+
+| Phase | Half done | 90% | Last | The last machine |
+| --- | --- | --- | --- | --- |
+| A node's start | 2.7 s | 3.0 s | 3.3 s | No. 112 |
+| A shard's load | 47.5 s | 52.6 s | 52.6 s | No. 133 |
+
+500 jobs/s succeeded on 29 machines, at 168.8 ms of CPU a job. The limit is 3467 jobs/s: 43 ms a job on the 149 cores that the hosts left. 0 jobs failed, of which 0 were refused. The p99 was 276 ms to the first row, 49 for a commit and 15.0 for a page read. A job made 15.1 of those.
+
+| Phase | Half done | 90% | Last | The last machine |
+| --- | --- | --- | --- | --- |
+| A query node's mean request | 8.7 ms | 12.1 ms | 19.8 ms | No. 125 |
+
+| Request | Count | Typical, ms | Slowest 1%, ms |
+| --- | --- | --- | --- |
+| fork | 20824 | 33.5: other 12.32, instance 10.63, append 9.50 | 61.8: other 24.90, instance 19.32, append 14.86, thread 1.91 |
+| postgres_file | 394076 | 3.0: page_read 2.70, thread 0.19, compute 0.12 | 23.9: append 20.24, page_read 2.79, thread 0.77 |
+| postgres_login | 68157 | 31.1: other 14.08, lookup 8.56, instance 4.01, instance_start 3.67 | 153.6: instance_start 120.83, instance 18.18, lookup 9.60, other 3.23 |
+| postgres_statement | 673072 | 3.5: lookup 1.98, instance 1.48 | 32.0: instance 31.57 |
+| rest | 21345 | 7.6: append 6.96, other 0.49 | 23.6: append 21.78, other 1.04, thread 0.57 |
+
+| Machines | Node | Other programs | Interrupts | Disk wait | Stolen | Idle | Least, median and most busy | The busiest | Node ms a job | Packets sent a job | Most MB/s sent |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 controller | 2% | 4% | 1% | 0% | 0% | 93% | 7%, 7%, 7% | No. 104 | 0.0 | 1 | 0 |
+| 2 generator | 0% | 43% | 5% | 0% | 7% | 44% | 44%, 53%, 53% | No. 133 | 0.0 | 59 | 3 |
+| 6 log | 25% | 25% | 7% | 5% | 1% | 37% | 53%, 56%, 60% | No. 108 | 11.8 | 88 | 94 |
+| 12 query | 20% | 42% | 2% | 0% | 1% | 34% | 37%, 65%, 80% | No. 125 | 38.8 | 164 | 11 |
+| 10 storage | 14% | 13% | 4% | 4% | 1% | 65% | 24%, 31%, 40% | No. 119 | 8.3 | 24 | 11 |
+
+| Query machines | Requests each | Node | Other programs | Interrupts | Disk wait | Stolen | Idle | Mean request, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Up to 90% | 106095 | 22% | 39% | 2% | 0% | 1% | 36% | instance 3.20, append 1.59, lookup 1.51, instance_start 1.27, page_read 0.59, other 0.53 |
+| The last | 58260 | 13% | 57% | 2% | 0% | 5% | 23% | instance 5.58, append 2.42, lookup 2.14, instance_start 2.11, page_read 1.55, other 1.54, thread 0.39 |
+
+### SQLite
+
+These machines were slower: with the old build, the median query machine was 16% idle at 1,500 jobs/s, against 31% in run 7. Segments had 128 MiB.
+
+| Storage and query machines; cache | Build | Offered jobs/s | Refused; failed | p99 first row; commit (ms) | Page reads a job |
+|---|---|---|---|---|---|
+| 18 and 74; 512 MiB | New | 1,000 | 0; 0 | 142; 109 | 21 |
+| | | 1,500 | 0.01%; 0.2% | 477; 627 | 23 |
+| | | 2,000, for 120 s | 7.4%; 0.6% | 877; 1,564 | 18 |
+| The same | Old | 1,000 | 0; 0.04% | 156 to 338; 117 to 328 | 23 to 27 |
+| | | 1,500 | 0; 2 jobs | 317 to 548; 233 to 432 | 19 to 21 |
+| | | 2,000, for 36 s | 7.8%; 2.2% | 1,306 to 5,235; 562 to 3,105 | 16 to 21 |
+| 22 and 70; 1,900 MiB | New | 1,000 | 0; 1 job | 244; 159 | 21 |
+| | | 1,500 | 0; 0.1% | 404; 290 | 15 |
+| | | 2,000, for 36 s | 11%; 0.6% | 1,778; 1,391 | 14 |
+
+The new build was better at 1,000 and 2,000, and worse at 1,500, where it saturated the 18 storage machines sooner. Placement by the machine level spreads tenants further, and that used up what
+[page writes in events](../decisions/writes-in-events.md) save. The old build's failures count only until each period's end. No page read p99 was under 50 ms.
+
+### What stands in the way
+
+1. **A job's CPU time.** At 2,000 jobs/s in run 7, query machines were 17% idle and storage machines 21%, and the hosts took 13%. The first row and the commit kept their limits with about 30% idle, which needs a fifth less CPU time.
+   The node has 14.5 of the query machines' 25 ms a job, and most of the rest is for packets. Another division of the machines cannot help, because both roles are about equally busy.
+2. **The page read's limit is near the network's own tail.** At 2,000 jobs/s, 5% or more of bare round trips between these machines take over 20 ms, and about 1% at 1,000. Hedging cannot avoid a stall of the query machine itself.
+3. **Packets.** A query machine still sends about 90 a job, against the goal of 48; 38 of them go to clients. Pacing is unchanged, and a typical read still waits 12 ms for its lookup.
+4. **Admitted jobs still fail on saturated one-core machines,** 0.6% of them, by lock and request timeouts. Admission watches the start of reads, and in run 8 the slowest reads waited 1.9 s for pages instead.
+5. **Placement ignores what a cold node costs the storage machines.** Their load should raise the penalties. A segment's reads still reach only its three replicas, and smaller segments are the only way to spread them.
+6. **A running PostgreSQL parent stays on a slow machine** while it has sessions. A typical fork takes 34 ms, of which its append is 10.
