@@ -169,6 +169,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Placement by delay on separate machines](measurements/placement-on-machines.md)
 - [Simulator seeds after group commit, batching and tenant moves](measurements/seeds-after-tenant-moves.md)
 - [An audit of forwarded writes, leader handovers and file requests together](measurements/audit-of-new-paths.md)
+- [An audit of writes in events, early staging, the pooler, pinned forks and upgrades](measurements/audit-of-pooling-and-upgrades.md)
 - [The PostgreSQL branch job without FUSE](measurements/postgres-job-without-fuse.md)
 - [The PostgreSQL branch job at 200 jobs a second](measurements/postgres-job-at-200.md)
 - [The PostgreSQL branch job with the standard tenants, depth and lifetimes](measurements/postgres-job-with-standard-lifetimes.md)
