@@ -174,6 +174,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [The PostgreSQL branch job at 200 jobs a second](measurements/postgres-job-at-200.md)
 - [The PostgreSQL branch job with the standard tenants, depth and lifetimes](measurements/postgres-job-with-standard-lifetimes.md)
 - [The SQLite branch job with sender pacing, the hot branch and a bulk load](measurements/sqlite-job-with-sender-pacing.md)
+- [The SQLite branch job with prefetching, on the standard data](measurements/sqlite-job-with-prefetching.md)
 
 ## Bugs
 
