@@ -158,5 +158,5 @@ That setting cannot change within a run, so the host may be the cause. They stay
 - **135 per core-second** allows 7.4 ms a job. With the prefetching a job takes 10.4 to 10.9 ms at 2,000 a second, of which the query nodes have 7.9 to 8.2. No row of their profile exceeds 1.2 ms.
 - **2,500 a second** then needs 27 or more of the 32 cores with the generator's, and threads wait for CPUs from 22 on. Separate CPUs completed that rate, but 10% of the writes took over 20 ms.
 
-**Not measured:** the merged commits against d13ccc8c, any run on the standard data, the hot branch, and one client's latency. The second batch of lookups was timed only as the experiment's delay.
+**Not measured:** the job with one client. [A later comparison](../measurements/sqlite-job-with-prefetching.md) has the merged commits on the standard data, and the hot branch. The second batch of lookups was timed only as the experiment's delay.
 Storage and log nodes have the new allocator, and their CPU time did not change visibly.

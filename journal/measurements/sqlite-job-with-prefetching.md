@@ -91,6 +91,8 @@ At 2,500, a typical write's `append` took 11.5 to 11.9 ms in the three runs of 2
 
 **One client over HTTP was slower in each of the three pairs, and by 5% at the median.** The ranges overlap, as they do in the other three cases.
 
+On a saturated machine, two WebSocket clients once committed only 112 times a second, against 290 to 380 for one, with either build. On an idle one, one run of 69a2b1ef without LTO had 691 for one client and 1,132 for two. The cause is not known.
+
 ## What stands in the way
 
 The [causes](../decisions/cache-misses.md#what-stands-in-the-way) are unchanged. 135 jobs per core-second allow 7.4 ms a job in all, and the query nodes alone took 7.5 or more in every window. The nodes still refuse jobs with six idle cores.
