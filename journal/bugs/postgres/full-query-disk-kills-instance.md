@@ -21,7 +21,7 @@ Reserving disk space first, and failing every write without it. PostgreSQL treat
 
 ## Test
 
-`unlogged::keep_rows_when_pages_cannot_spill` in `tests/system/postgres`.
+`spilling::keep_running_when_pages_cannot_spill` in `tests/system/postgres`.
 
 ## Cost and limits
 

@@ -13,4 +13,4 @@ A deletion whose key the controller already knows stops no instance. That costs 
 
 ## Test
 
-`unlogged::keep_sessions_after_a_replayed_tenant_deletion` in `tests/system/postgres`.
+`removals::keep_sessions_after_a_replayed_tenant_deletion` in `tests/system/postgres`.
