@@ -30,7 +30,7 @@ SERIES = "WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE
 COUNT_ROWS = "SELECT count(*) FROM t"
 # An open transaction repeats its lookup after this time.
 VALIDATION_INTERVAL_SECONDS = 1
-# docs/guide/clients.md promises that a revocation stops reads within this time.
+# docs/reference/api.md promises that a revocation stops reads within this time.
 MAX_REVOCATION_DELAY_SECONDS = 5
 
 
@@ -919,7 +919,7 @@ def load_from_second_library() -> None:
 
 def run_sqlalchemy_recipe() -> None:
     """Runs the manual's lines for branch names whose URLs have percent-encoded characters."""
-    with open("../../docs/guide/clients.md") as manual:
+    with open("../../docs/guide/sqlite-extension.md") as manual:
         recipe = "".join(line for line in manual if line.startswith("engine"))
     for name in ["fix/issue#12", "m%61in"]:
         variables = {"url": call_api("POST", BRANCHES_PATH, {"name": name})["url"]}

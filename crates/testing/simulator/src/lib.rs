@@ -1,5 +1,5 @@
 //! Runs the real controller, log and storage nodes and the page store client in a seeded simulation,
-//! and checks every response against an independent model. `docs/internals/testing.md` explains how to use it.
+//! and checks every response against an independent model. `docs/internals/simulator.md` explains how to use it.
 //!
 //! A run has three phases: a concurrent workload, with or without faults; a check that every replica
 //! serves exact data; and a check that deleting everything frees the space. A violation is a panic.

@@ -1,4 +1,4 @@
-//! The quick, fixed set of seeds. `docs/internals/testing.md` explains how to run more, and how to replay one.
+//! The quick, fixed set of seeds. `docs/internals/simulator.md` explains how to run more, and how to replay one.
 
 use std::{collections::BTreeMap, ops::Range, path::Path};
 
