@@ -23,6 +23,10 @@ if [[ ! -x /opt/seaweedfs/bin/weed ]]; then
   micromamba create -y -q -p /opt/seaweedfs -c conda-forge seaweedfs
 fi
 
+if [[ ! -x /opt/cargo-audit/bin/cargo-audit ]]; then
+  micromamba create -y -q -p /opt/cargo-audit -c conda-forge 'cargo-deny=0.19' 'cargo-audit=0.22'
+fi
+
 # It has the schemas of Kubernetes in its package.
 python3 -m venv /opt/kubernetes-validate
 /opt/kubernetes-validate/bin/pip install --quiet kubernetes-validate==1.37.0
