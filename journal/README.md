@@ -233,5 +233,4 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 
 ## Bugs
 
-Each report has the cause, the fix and the attempts that failed. They are sorted by area:
-[access](bugs/access/), [backup](bugs/backup/), [branches](bugs/branches/), [ci](bugs/ci/), [console](bugs/console/), [extension](bugs/extension/), [import-export](bugs/import-export/), [postgres](bugs/postgres/), [replication](bugs/replication/), [sqlite](bugs/sqlite/), [storage](bugs/storage/).
+[bugs/](bugs/README.md) has a report for each bug, by area, and lists the open ones.

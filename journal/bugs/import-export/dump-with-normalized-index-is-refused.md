@@ -11,3 +11,5 @@ index took 37 s instead of 2.7 s (a development build against a release build), 
 whereas the refusal names `--preserve-rowids`, which also skips the check.
 
 **Test.** `tests/known_issues/dump_with_normalized_index_is_refused.py`.
+
+**Later.** [import-checks-by-schema.md](../../decisions/import-checks-by-schema.md) decides what was open here, and that script was removed.

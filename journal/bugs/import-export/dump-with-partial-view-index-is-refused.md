@@ -15,3 +15,5 @@ such content can still be refused.
 `dump_mismatches_contentless_index.py` in `tests/known_issues`.
 
 **Test.** `full_text::import_a_partial_index_of_a_view_whose_rowids_are_unchanged` in the transfer tests failed without the fix.
+
+**Later.** [import-checks-by-schema.md](../../decisions/import-checks-by-schema.md) decides what was open here, and that script was removed.

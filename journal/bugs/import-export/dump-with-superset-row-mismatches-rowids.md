@@ -9,3 +9,5 @@
 **Not fixed.** The two databases have identical dumps. [A stricter check](dump-import-mismatches-fts5-rowids.md) refused both, and with them ordinary indexes that omit a column.
 
 **Test.** `tests/known_issues/dump_with_superset_row_mismatches_rowids.py`.
+
+**Later.** [import-checks-by-schema.md](../../decisions/import-checks-by-schema.md) decides what was open here, and that script was removed.

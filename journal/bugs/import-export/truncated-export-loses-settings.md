@@ -11,3 +11,5 @@ misses a cut at their first byte.
 **Open.** An export omits the database's `CONNECTION LIMIT` and owner.
 
 **Test.** `commands::import_and_export_dumps` cuts both formats at and inside the properties.
+
+**Later.** An export has the database's owner and connection limit.

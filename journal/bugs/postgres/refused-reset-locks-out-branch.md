@@ -18,10 +18,13 @@ The owner first asks the log whether the tenant's disks are full. If so, or if t
 
 ## Test
 
-`full_disks::keep_a_branch_usable_after_a_refused_removal` in `tests/system/postgres`.
+The test of this fix was removed with it; see below.
 
 ## Cost and limits
 
 The size of a stop's persist is unknown in advance, so the request is also refused if it would have fitted into the share for deletions. A purge is not affected.
 
 The lockout remains if the stop's own persist fills the disks, or if the tenant is also at its storage quota, which the log reports in the same way.
+
+**Later.** [Unlogged tables are stored as logged ones](../../decisions/unlogged-tables.md), so no instance stops before a removal, and this fix and its limits are gone.
+`full_disks::keep_commits_of_a_branch_that_is_reset_on_a_full_disk` in `tests/system/postgres` covers a reset on full disks.

@@ -12,3 +12,5 @@
 
 **Open.** Another model tester locked out valid branches with `quote_all_identifiers = on`, which is new with that role, and with `array_nulls = off`.
 Adding both to `ADMIN_SETTINGS` was not tried, and neither has a test.
+
+**Later.** `ADMIN_SETTINGS` has both settings.

@@ -15,7 +15,7 @@ Letting the owner commit after the deletion lost, because a deleted timeline's h
 
 ## Test
 
-`unlogged::keep_rows_after_an_undelete` and `keep_sessions_after_a_refused_removal` in `tests/system/postgres`.
+`removals::keep_sessions_after_a_refused_removal` in `tests/system/postgres`. The test of the clean stop was removed with it; see below.
 
 ## Cost and limits
 
@@ -23,3 +23,6 @@ Such a removal waits for the stop. After 20 s it is refused with `unavailable`, 
 and a tenant's deletion one request to each query node. None of this was timed.
 
 A removal still kills an instance if its node cannot reach the owner, or if it overtakes the instance's start. [An expiry](expiry-loses-unlogged-rows.md) has its own report.
+
+**Later.** [Unlogged tables are stored as logged ones](../../decisions/unlogged-tables.md), so this fix and its costs are gone.
+`unlogged::keep_rows_after_a_kill_and_in_forks` checks the rows after an undelete.

@@ -8,3 +8,5 @@ between `BEGIN` and `COMMIT`, and `commit()` stored nothing.
 **Still open.** Reporting the transaction as open was tried and undone, because [a retry applied twice](unknown-script-commit-reports-abort.md).
 No reply serves both methods: see [the rule for closing pipelines](../../decisions/hrana-closing-pipelines.md).
 `tests/known_issues/commit_after_failed_script_reports_success.py` shows it.
+
+**Later.** [Session URLs](../../decisions/hrana-session-urls.md) decide what was open here, and that script was removed.

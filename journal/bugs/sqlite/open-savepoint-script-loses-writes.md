@@ -14,3 +14,5 @@ open after it. Keeping the transaction lost, because the client's flag would sta
 **Test.** `test_script_with_open_savepoint` in `tests/clients/python_transactions.py`.
 
 **Cost.** Such a script must begin with `BEGIN`, or release its savepoint.
+
+**Later.** [Session URLs](../../decisions/hrana-session-urls.md) decide what was open here, and that script was removed.
