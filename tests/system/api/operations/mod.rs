@@ -13,4 +13,4 @@ mod prometheus;
 mod proxies;
 mod sessions;
 mod setup_keys;
-mod tutorial;
+mod undoing_mistakes;

@@ -2,16 +2,16 @@
 
 use crate::operations::fixture::{Fixture, REPOSITORY_PATH};
 
-/// Returns the tutorial's shell block that contains `marker`.
-fn read_tutorial_block(marker: &str) -> String {
-    let page =
-        std::fs::read_to_string(format!("{REPOSITORY_PATH}/docs/guide/tutorial.md")).unwrap();
+/// Returns the page's shell block that contains `marker`.
+fn read_recipe_block(marker: &str) -> String {
+    let page = std::fs::read_to_string(format!("{REPOSITORY_PATH}/docs/guide/undoing-mistakes.md"))
+        .unwrap();
     let mut blocks = page.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0);
     blocks.find(|block| block.contains(marker)).unwrap().to_owned()
 }
 
-async fn run_tutorial_block(fixture: &Fixture, marker: &str) {
-    fixture.run_script(&read_tutorial_block(marker)).await.unwrap();
+async fn run_recipe_block(fixture: &Fixture, marker: &str) {
+    fixture.run_script(&read_recipe_block(marker)).await.unwrap();
 }
 
 async fn execute_statements(fixture: &Fixture, script: &str) {
@@ -26,7 +26,7 @@ async fn restore_a_table_after_later_commits_and_schema_changes() {
     let fixture = Fixture::start().await;
     execute_statements(&fixture, "DROP TABLE users; CREATE TABLE events (body); ANALYZE").await;
     execute_statements(&fixture, &"INSERT INTO events VALUES (zeroblob(5000));".repeat(60)).await;
-    run_tutorial_block(&fixture, "pagefork branch reset").await;
+    run_recipe_block(&fixture, "pagefork branch reset").await;
     assert_eq!(fixture.count_users("main").await, 1);
 }
 
@@ -41,7 +41,7 @@ async fn copy_back_nul_characters_the_sequence_and_indexes() {
         DELETE FROM users WHERE name = 'deleted'";
     execute_statements(&fixture, script).await;
     fixture.run_script("pagefork branch create acme rescued").await.unwrap();
-    run_tutorial_block(&fixture, "pagefork export acme rescued").await;
+    run_recipe_block(&fixture, "pagefork export acme rescued").await;
     for sql in [
         "SELECT * FROM users",
         "SELECT * FROM sqlite_sequence",
@@ -70,7 +70,7 @@ async fn restore_the_rows_of_a_table_that_was_created_again() {
     let fixture = Fixture::start().await;
     let script = "DROP TABLE users; CREATE TABLE users (name); CREATE INDEX names ON users (name)";
     execute_statements(&fixture, script).await;
-    run_tutorial_block(&fixture, "pagefork branch reset").await;
+    run_recipe_block(&fixture, "pagefork branch reset").await;
     assert_eq!(fixture.count_users("main").await, 1);
 }
 
@@ -84,7 +84,7 @@ async fn skip_the_reset_without_a_new_fork_that_has_the_rows() {
         fixture.run_script(setup).await.unwrap();
         execute_statements(&fixture, "DROP TABLE users").await;
         // An interactive shell continues after an error.
-        let script = format!("set +e\n{}", read_tutorial_block("pagefork branch reset"));
+        let script = format!("set +e\n{}", read_recipe_block("pagefork branch reset"));
         let error = fixture.run_script(&script).await.unwrap_err();
         assert!(error.contains("no such table"), "{setup}: {error}");
         assert_eq!(fixture.list_branch_names(true).await, [""; 0], "{setup}");
@@ -101,7 +101,7 @@ async fn copy_back_blobs_and_forward_references_without_a_rowid() {
         INSERT INTO users VALUES ('Ada', x'426f62'), (x'426f62', NULL)";
     execute_statements(&fixture, script).await;
     fixture.run_script("pagefork branch create acme rescued").await.unwrap();
-    run_tutorial_block(&fixture, "pagefork export acme rescued").await;
+    run_recipe_block(&fixture, "pagefork export acme rescued").await;
     let sql = "SELECT * FROM users";
     let read_rows =
         async |branch| fixture.admin.execute_sql("acme", branch, sql).await.unwrap().rows;
@@ -117,7 +117,7 @@ async fn copy_back_exact_reals() {
             (1.7976931348623157e308)";
     execute_statements(&fixture, script).await;
     fixture.run_script("pagefork branch create acme rescued").await.unwrap();
-    run_tutorial_block(&fixture, "pagefork export acme rescued").await;
+    run_recipe_block(&fixture, "pagefork export acme rescued").await;
     let sql = "SELECT quote(name) FROM users";
     let read_rows =
         async |branch| fixture.admin.execute_sql("acme", branch, sql).await.unwrap().rows;
