@@ -229,6 +229,8 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [An audit of writes in events, early staging, the pooler, pinned forks and upgrades](measurements/audit-of-pooling-and-upgrades.md)
 - [A review of the tests that changed after add4b200](measurements/changed-tests-review.md)
 - [Simulator seeds after group commit, batching and tenant moves](measurements/seeds-after-tenant-moves.md)
+- [Why the inherent limits cannot be fixed](measurements/inherent-limits.md)
+- [Where tenants' data is on disk](measurements/data-locations.md)
 - [Known failures of similar systems](measurements/known-failures.md)
 
 ## Bugs
