@@ -32,4 +32,4 @@ node, so existing branches are protected too. The struct layouts in `server_api.
 
 ## Cost and limits
 
-A role that was already made a superuser stays one. CHANGELOG.md has the query that finds it.
+A role that was already made a superuser stays one. docs/operations/upgrading.md has the query that finds it.
