@@ -70,6 +70,9 @@ and those of an unprotected branch open the source and its forks. That breaks "A
 
 To reproduce it, run `branch create T trial --postgres-version 18` and set a role's password on `trial`. Then post `{"source": "trial", "head_lsn": 1}` to `main`'s `upgrade`.
 
+It is fixed: the route sets the passwords in a temporary fork of `source`, and the branch takes that fork's data. Checking `head_lsn` first would have left the race with a commit, and a success
+also gave `source` the branch's passwords. The test is `major_upgrades::keep_the_passwords_of_the_source`.
+
 ## Not checked
 
 Commits after 69a2b1ef; the SQLite extension; a query node's kill during an early stage, and a storage outage long enough to fail one; an exhausted pool; the 5 s bound on a deleted pinned fork's reads;

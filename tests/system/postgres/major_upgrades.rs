@@ -238,6 +238,41 @@ pub async fn change_nothing_after_a_failure(major_version: u8) -> TestResult {
     Ok(())
 }
 
+pub async fn keep_the_passwords_of_the_source(major_version: u8) -> TestResult {
+    let fixture = start_fixture(major_version, CREATE_ROLES).await?;
+    let arguments = ["branch", "create", TENANT, "copy", "--postgres-version=18"];
+    run_command(&mut fixture.create_pagefork_command(&arguments)).await;
+    query_branch(&fixture, "copy", "ALTER ROLE app PASSWORD 'copy'").await;
+    let assert_passwords = async || {
+        for (user, password, is_accepted) in [
+            ("copy~~app", "copy", true),
+            ("copy~~app", "secret", false),
+            ("main~~app", "secret", true),
+            ("main~~app", "copy", false),
+        ] {
+            let result = connect_url(&fixture.format_url(1, user), password).await;
+            assert_eq!(result.is_ok(), is_accepted, "user={user} password={password}");
+        }
+        let branches = fixture.admin.list_all_branches(TENANT, false).await.unwrap();
+        assert_eq!(Vec::from_iter(branches.iter().map(|it| &*it.name)), ["copy", "main"]);
+    };
+    let upgrade_at = async |head_lsn| {
+        let request = UpgradeBranchRequest { source: "copy".into(), head_lsn };
+        fixture.admin.upgrade_branch(TENANT, "main", &request).await
+    };
+    // The first is refused at once, and the second after the passwords have been copied.
+    for head_lsn in [1, 1 << 60] {
+        assert_eq!(upgrade_at(head_lsn).await.unwrap_err().get_code(), Some("precondition_failed"));
+        assert_passwords().await;
+    }
+    let upgrade_at_head =
+        async || upgrade_at(fixture.admin.get_branch(TENANT, "main").await.unwrap().head_lsn).await;
+    retry_until_success(upgrade_at_head, TEST_TIMEOUT).await;
+    assert_eq!(query_branch(&fixture, "main", READ_VERSION).await, "18");
+    assert_passwords().await;
+    Ok(())
+}
+
 pub async fn keep_the_version_of_each_branch(major_version: u8) -> TestResult {
     let fixture = start_fixture(major_version, CREATE_ACCOUNTS).await?;
     let run_pagefork = async |arguments: &[&str]| {

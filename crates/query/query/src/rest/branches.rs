@@ -8,7 +8,6 @@ use axum::{
 use pagefork_api::{
     Branch, BranchList, CreateBranchRequest, DeleteBranchOptions, Deletion, LSN_HEADER,
     ListOptions, ReadPageOptions, ResetBranchRequest, UndeleteBranchRequest, UpdateBranchRequest,
-    UpgradeBranchRequest,
 };
 use pagefork_auth::{Access, TokenLease};
 use pagefork_protocol::{
@@ -214,49 +213,6 @@ pub(super) async fn reset_branch(
     append_branch_record(&context, &tenant, record).await
 }
 
-/// Replace a PostgreSQL branch's data with a copy on a later major version
-///
-/// It is a reset that keeps the branch's passwords, protection and parent. `pagefork branch upgrade` makes the copy.
-#[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/upgrade",
-    params(("tenant" = String, Path), ("branch" = String, Path)),
-    request_body = UpgradeBranchRequest,
-    responses((status = 200, description = "The branch", body = Branch)))]
-pub(super) async fn upgrade_branch(
-    request: RestRequest<BranchPath, UpgradeBranchRequest>,
-) -> RestResult<(StatusCode, Json<Branch>)> {
-    let RestRequest { context, path: (tenant, name), body, .. } = request;
-    context.set_audit_detail(&body);
-    context.restrict_precondition(&[
-        "branch_id",
-        "timeline_id",
-        "source_timeline_id",
-        "restorable",
-    ])?;
-    let (name, source) = (check_name(name)?, check_name(body.source)?);
-    context
-        .run_with_access(&tenant, |access| copy_passwords(&context, access, &name, &source))
-        .await?;
-    let record = Record::UpgradeBranch { name, source, head_lsn: Lsn(body.head_lsn) };
-    append_branch_record(&context, &tenant, record).await
-}
-
-async fn copy_passwords(
-    context: &RequestContext,
-    access @ Access { tenant_id, principal, .. }: Access,
-    name: &str,
-    copy_name: &str,
-) -> Result<()> {
-    let branch = context.fetch_branch(access, name).await?;
-    context.fetch_tenant(access).await?;
-    let copy = context.fetch_branch(access, copy_name).await?;
-    if copy.protected || branch.engine.check_upgrade(copy.engine).is_err() {
-        // The catalog refuses the record, or replays the outcome of its idempotency key.
-        return Ok(());
-    }
-    let target = BranchAddress { tenant_id, principal, name: copy_name.into() };
-    context.state.postgres.copy_passwords(name.into(), target).await
-}
-
 /// Delete a branch
 ///
 /// Its children are unaffected. Unless it has had a TTL since its creation, it stays
@@ -345,7 +301,7 @@ pub(super) async fn read_page(
     Ok((content_type, [(LSN_HEADER, snapshot.get_info().lsn.0)], timing, page))
 }
 
-fn check_name(name: String) -> Result<String> {
+pub(super) fn check_name(name: String) -> Result<String> {
     validate_branch_name(&name).map(|()| name)
 }
 

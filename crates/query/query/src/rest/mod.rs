@@ -7,6 +7,7 @@ mod audit;
 mod audit_note;
 mod audit_queue;
 mod backup;
+mod branch_upgrades;
 mod branches;
 mod bulk_purge;
 mod changed_pages;
@@ -131,7 +132,7 @@ fn create_routes() -> OpenApiRouter<Arc<RestState>> {
         .routes(routes!(branches::list_branches).layer(paging::create_compression_layer()))
         .routes(routes!(branches::get_branch, branches::update_branch, branches::delete_branch))
         .routes(routes!(branches::reset_branch))
-        .routes(routes!(branches::upgrade_branch))
+        .routes(routes!(branch_upgrades::upgrade_branch))
         .routes(routes!(branches::undelete_branch))
         .routes(routes!(setups::claim_setup))
         .routes(routes!(setups::complete_setup))

@@ -115,7 +115,7 @@ fn parse_body<B: DeserializeOwned>(body: &[u8]) -> Result<B> {
     })
 }
 
-fn add_precondition(record: Record, precondition: Precondition) -> Record {
+pub(super) fn add_precondition(record: Record, precondition: Precondition) -> Record {
     let Precondition {
         tenant_id: _,
         branch_id,
@@ -480,7 +480,17 @@ impl RequestContext {
         }
         let record = add_precondition(record, self.get_precondition()?);
         let key = idempotency::create_record_key(&self.headers, &record)?;
-        let (state, record) = (&self.state, &record);
+        self.append_record_with_key(tenant, &record, key).await
+    }
+
+    /// Ignores the request's `Idempotency-Key`, and all of its precondition but `tenant_id`.
+    pub async fn append_record_with_key(
+        &self,
+        tenant: &str,
+        record: &Record,
+        key: Option<IdempotencyKey>,
+    ) -> Result<RecordOutcome> {
+        let state = &self.state;
         self.run_with_key(tenant, key, |access| async move {
             state.postgres.prepare_record(access.tenant_id, record.strip_precondition()).await;
             let append = || idempotency::append_record_once(state, access, record, key);
