@@ -15,6 +15,9 @@ A scan prunes dead rows, and logs the image of each such page. The library preve
 The address comes from a constant relation descriptor. The library adds an epoch to `definitely_needed` instead of lowering it, which snapshots cannot undo. So the same rule now covers planning, functions, `ALTER TABLE` and
 index builds. It also applies at the storage quota and on nearly full disks, for which each backend asks the node at most once a second.
 
+A scan that had begun before the disks filled still pruned the whole table. Now a running scan asks again, at most every 10 ms, when it reads a page that the shared buffers lack. That covers parallel workers too,
+which a signal from the node would not reach. A timer would also cover cached tables, but would interrupt every long statement.
+
 Rejected from reading:
 
 - Never pruning in a `SELECT`. The same test marks dead index entries, without which each poll of a queue table gets slower until the next `VACUUM`.
@@ -23,8 +26,8 @@ Rejected from reading:
 
 ## Test
 
-`recovery::write_no_wal_for_a_scan_in_a_new_fork` and `full_disks::prune_no_rows_during_a_scan`.
+`recovery::write_no_wal_for_a_scan_in_a_new_fork`, `full_disks::prune_no_rows_during_a_scan` and `full_disks::stop_pruning_when_the_disk_fills_during_a_scan`.
 
 ## What remains
 
-`VACUUM`, the parallel workers of an index build, and the writes of a session after 100 commits still prune. So does a scan that began before the disks were full.
+`VACUUM`, the parallel workers of an index build, and the writes of a session after 100 commits still prune. A scan that began before the disks were full prunes the pages that are already in the shared buffers. Like the WAL of any running statement, theirs can exceed the tenant's share for deletions.

@@ -133,6 +133,40 @@ pub async fn prune_no_rows_during_a_scan(major_version: u8) -> TestResult {
     Ok(())
 }
 
+/// The scan waits for a lock at its first row. The restart has emptied the shared buffers.
+pub async fn stop_pruning_when_the_disk_fills_during_a_scan(major_version: u8) -> TestResult {
+    const QUERY_POSITION: &str = "SELECT pg_current_wal_insert_lsn() - '0/0'";
+    const CREATE_TABLE: &str = "CREATE TABLE items WITH (autovacuum_enabled = off)
+        AS SELECT id, sha512(int4send(id)) FROM generate_series(1, 50000) AS id";
+    const SCAN_TABLE: &str =
+        "SELECT count(sha512) FROM items WHERE id > 1 OR pg_advisory_xact_lock(1) IS NOT NULL";
+    let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
+    let disk = SmallDisk::mount_disk(&fixture).await?;
+    let session = fixture.connect(0, "main").await;
+    for sql in [CREATE_TABLE, "DELETE FROM items WHERE id % 10 = 0 AND id > 5000"] {
+        run_query(&session, sql).await;
+    }
+    drop(session);
+    wait_until_stopped(&fixture).await;
+    let (session, reader) = (fixture.connect(0, "main").await, fixture.connect(0, "main").await);
+    run_query(&session, "CREATE TABLE notes (id integer); SELECT pg_advisory_lock(1)").await;
+    let fill_disk = async {
+        crate::sessions::wait_for_row_count(&session, "pg_locks WHERE NOT granted", 1).await;
+        let filler = disk.create_filler_file();
+        let insert_row = async || try_query(&session, "INSERT INTO notes VALUES (1)").await;
+        wait_until(async || insert_row().await.is_err(), TEST_TIMEOUT).await;
+        let position = run_query(&session, QUERY_POSITION).await;
+        run_query(&session, "SELECT pg_advisory_unlock(1)").await;
+        (filler, position)
+    };
+    let (row_count, (_filler, position)) = tokio::join!(run_query(&reader, SCAN_TABLE), fill_disk);
+    assert_eq!(row_count, "45500");
+    let wal_bytes = run_query(&reader, &format!("{QUERY_POSITION} - {position}")).await;
+    assert!(wal_bytes.parse::<u64>().unwrap() < 100_000, "wal_bytes={wal_bytes}");
+    run_query(&session, "DROP TABLE items").await;
+    Ok(())
+}
+
 /// The second node recovers the load's pages, which the disk cannot store.
 pub async fn recover_and_truncate_after_a_load_has_filled_the_disk(
     major_version: u8,

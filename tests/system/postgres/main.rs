@@ -120,6 +120,7 @@ fn main() -> ExitCode {
         full_disks::log_in_while_another_program_fills_the_disk: [15, 18],
         full_disks::keep_commits_of_a_branch_that_is_reset_on_a_full_disk: [18],
         full_disks::prune_no_rows_during_a_scan: [15, 18],
+        full_disks::stop_pruning_when_the_disk_fills_during_a_scan: [15, 18],
         full_disks::drop_a_table_whose_load_has_filled_the_disk: [18],
         full_disks::recover_and_truncate_after_a_load_has_filled_the_disk: [18],
         full_disks::expect_failure_truncate_waits_for_refused_wal: [18],

@@ -15,7 +15,7 @@ use std::mem;
 
 use pagefork_postgres_bindings::{bindings, global, server};
 use pagefork_postgres_runtime::{
-    background_processes, collation_probe, memory_budget, node, node_calls, system,
+    READ_CALLBACK, background_processes, collation_probe, memory_budget, node, node_calls, system,
 };
 
 use crate::bindings::*;

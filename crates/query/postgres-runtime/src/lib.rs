@@ -18,4 +18,4 @@ mod zygote;
 
 use pagefork_postgres_bindings::{bindings, global, server};
 
-pub use self::zygote::background_processes;
+pub use self::{files::READ_CALLBACK, zygote::background_processes};

@@ -12,6 +12,7 @@ use std::{ffi::CStr, mem};
 use pagefork_instance_memory::Operation;
 
 use crate::{
+    READ_CALLBACK,
     bindings::*,
     global::Global,
     node_calls::call_node,
@@ -28,7 +29,9 @@ struct Horizon {
 
 /// No server reaches such an epoch.
 const EPOCH_OFFSET: u64 = 1 << 62;
-const NODE_STATE_TTL_NANOS: u64 = 1_000_000_000;
+const STATEMENT_STATE_TTL_NANOS: u64 = 1_000_000_000;
+/// The disks can fill during a scan, so it asks again when it reads a page that the shared buffers lack.
+const SCAN_STATE_TTL_NANOS: u64 = 10_000_000;
 /// After this many commits, a session's writes prune again, or each update of one row would take longer.
 const MAX_UNPRUNED_COMMIT_COUNT: u64 = 100;
 /// These scan tables without the executor.
@@ -59,26 +62,35 @@ pub unsafe fn run_command(command: &CStr, execute: impl Fn() + Copy) {
 }
 
 unsafe fn run_scans(execute: impl Fn() + Copy) {
-    if !is_pruning_harmful() {
-        return execute();
-    }
     let horizon = get_horizon();
     let outer_offset = (*horizon).definitely_needed & EPOCH_OFFSET;
+    let outer_callback = READ_CALLBACK.get();
     let restore_horizon = move || {
-        let bound = ((*horizon).definitely_needed & !EPOCH_OFFSET).max((*horizon).maybe_needed);
-        (*horizon).definitely_needed = bound | outer_offset;
+        READ_CALLBACK.set(outer_callback);
+        if (*horizon).definitely_needed & EPOCH_OFFSET != 0 {
+            let bound = ((*horizon).definitely_needed & !EPOCH_OFFSET).max((*horizon).maybe_needed);
+            (*horizon).definitely_needed = bound | outer_offset;
+        }
     };
-    (*horizon).definitely_needed |= EPOCH_OFFSET;
+    stop_harmful_pruning(STATEMENT_STATE_TTL_NANOS);
+    READ_CALLBACK.set(Some(|| stop_harmful_pruning(SCAN_STATE_TTL_NANOS)));
     run_with_error_handler(execute, restore_horizon);
     restore_horizon();
 }
 
-unsafe fn is_pruning_harmful() -> bool {
+/// Asks the node unless its last answer is younger than `ttl_nanos`.
+unsafe fn stop_harmful_pruning(ttl_nanos: u64) {
     static IS_HARMFUL: Global<bool> = Global::new(false);
-    static EXPIRY_NANOS: Global<u64> = Global::new(0);
-    if read_monotonic_nanos() >= EXPIRY_NANOS.get() {
-        IS_HARMFUL.set(call_node(Operation::CheckIsPruningHarmful, 0).is_ok());
-        EXPIRY_NANOS.set(read_monotonic_nanos() + NODE_STATE_TTL_NANOS);
+    static FETCH_NANOS: Global<u64> = Global::new(0);
+    let horizon = get_horizon();
+    if (*horizon).definitely_needed & EPOCH_OFFSET != 0 {
+        return;
     }
-    IS_HARMFUL.get()
+    if read_monotonic_nanos() >= FETCH_NANOS.get() + ttl_nanos {
+        IS_HARMFUL.set(call_node(Operation::CheckIsPruningHarmful, 0).is_ok());
+        FETCH_NANOS.set(read_monotonic_nanos());
+    }
+    if IS_HARMFUL.get() {
+        (*horizon).definitely_needed |= EPOCH_OFFSET;
+    }
 }

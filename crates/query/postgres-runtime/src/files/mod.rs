@@ -29,7 +29,7 @@ use std::ffi::{CStr, c_char};
 
 use pagefork_instance_memory::Errno;
 
-pub use self::open_files::close_all_files;
+pub use self::open_files::{READ_CALLBACK, close_all_files};
 use crate::{global::Global, node, system::fail_with_errno};
 
 pub const DATA_DIRECTORY: &CStr = c"/data";

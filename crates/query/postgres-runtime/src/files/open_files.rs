@@ -21,6 +21,9 @@ const FIRST_DESCRIPTOR: RawFd = 1 << 30;
 /// The size of a segment of `pg_xact`. A removed file keeps its space until the node has closed it.
 const MAX_DEFERRED_CLOSE_BYTES: u64 = 256 << 10;
 
+/// Precedes each read of a file. It may call the node, but must raise no error.
+pub static READ_CALLBACK: Global<Option<unsafe fn()>> = Global::new(None);
+
 /// By handle.
 static OPEN_FILES: [Global<FileState>; MAX_HANDLE_COUNT] =
     [const { Global::new(FileState::CLOSED) }; _];
@@ -194,6 +197,10 @@ impl OpenFile {
     }
 
     pub fn read_at(self, buffers: &mut [IoSliceMut], offset: u64) -> Result<isize, Errno> {
+        if let Some(callback) = READ_CALLBACK.get() {
+            // SAFETY: the process runs the statement that has set it.
+            unsafe { callback() };
+        }
         let state = self.get_state();
         let length = match (state.read_preloaded(buffers, offset), state.get_deferred_open()) {
             (Some(length), _) => length,
