@@ -39,6 +39,9 @@ A second model tester revoked a token, a creator, an admin token, a generation a
 | A second cluster revokes an admin token of the first, and the tenant returns to the first | The revoked ID stayed a hash, and the tokens had their original creator again | Revocations are collected under each origin's IDs, and translated once |
 | A second cluster retires a key of the first, and either backup returns to the first (two graphs) | A cluster imports nothing about its own keys | The restore fails. Retiring the key there would end the tokens of tenants that are not restored |
 
+A third model tester found that a key came back in a cluster that had never imported it while it was valid, and so had no retired entry for it. Any backup of a cluster that still listed the key added it.
+Every import copies all valid keys of a cluster, so a list with a later key of that cluster and without the earlier one proves its retirement. Imports now apply that proof in both directions, with no new stored field.
+
 ## Encryption
 
 The commands use AES-256-GCM from `aws-lc-rs`, which TLS already needs. A restore reads ranges of packs, so each block is its own message.

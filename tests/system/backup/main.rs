@@ -145,6 +145,7 @@ fn main() -> ExitCode {
         create_trial!(tokens::keep_the_revocations_of_deleted_tenants),
         create_trial!(tokens::separate_the_admin_tokens_of_two_clusters),
         create_trial!(tokens::keep_a_retired_key_retired),
+        create_trial!(tokens::keep_a_key_retired_that_another_cluster_still_lists),
         create_trial!(tokens::keep_the_revocations_of_another_copy_of_the_source),
         create_trial!(tokens::keep_the_revocations_of_an_undeleted_source),
         create_trial!(tokens::keep_revocations_in_a_restore_to_the_first_cluster),

@@ -301,6 +301,28 @@ pub async fn keep_a_retired_key_retired() {
     assert_eq!(probe_access(&target, &token, &["main"]).await, "w");
 }
 
+/// The target never has the key while it is valid. `second` has restored the tenants before its retirement.
+pub async fn keep_a_key_retired_that_another_cluster_still_lists() {
+    let (first, location) = start_with_encryption(&["acme", "other"]).await;
+    let retired_token = create_token(&first, TokenAccess::Write, None).await.token;
+    location.run_command(&first, "create").await;
+    let second = start_replacement_cluster(&first).await;
+    location.run_command(&second, "restore --keep-tokens").await;
+    let mut second_location = Location::create_directory();
+    second_location.generate_key();
+    second_location.run_command(&second, "create").await;
+
+    let request = RotateKeyRequest { kind: KeyKind::Signing, overlap_seconds: Some(0) };
+    first.client.rotate_key(&request).await.unwrap();
+    let token = create_token(&first, TokenAccess::Write, None).await.token;
+    location.run_command(&first, "create").await;
+    let target = start_replacement_cluster(&first).await;
+    location.run_command(&target, "restore --tenant acme --keep-tokens").await;
+    second_location.run_command(&target, "restore --tenant other --keep-tokens").await;
+    assert_eq!(probe_access(&target, &retired_token, &["main"]).await, "-");
+    assert_eq!(probe_access(&target, &token, &["main"]).await, "w");
+}
+
 pub async fn keep_the_revocations_of_another_copy_of_the_source() {
     let (cluster, location) = start_with_encryption(&["acme"]).await;
     let revoked = create_token(&cluster, TokenAccess::Write, None).await;

@@ -150,14 +150,25 @@ pub struct SigningKey {
 }
 
 /// Adds the keys that `keys` lacks, and applies the retirements of `source` to the others.
+///
+/// An import copies all of a cluster's valid keys, and an imported key is never removed. So a list that has one key of
+/// a cluster, and lacks an earlier one, shows that the earlier one has retired.
 fn import_keys(keys: &mut Vec<TokenKey>, source: &SigningKeys, now: Timestamp) {
+    let known_keys = Vec::from_iter(keys.iter().filter_map(|key| match key.kind {
+        KeyKind::Imported { cluster_id, key_id } => Some((cluster_id, key_id)),
+        _ => None,
+    }));
     for key in keys.iter_mut() {
         if let KeyKind::Imported { cluster_id, key_id } = key.kind {
             let is_same = |it: &&SigningKey| (it.cluster_id, it.key_id) == (cluster_id, key_id);
             let retires_at = match source.keys.iter().find(is_same) {
                 Some(source_key) => source_key.retires_at,
-                None => (cluster_id == source.cluster_id && key_id <= source.version)
-                    .then(Timestamp::default),
+                None => ((cluster_id == source.cluster_id && key_id <= source.version)
+                    || source
+                        .keys
+                        .iter()
+                        .any(|it| it.cluster_id == cluster_id && it.key_id > key_id))
+                .then(Timestamp::default),
             };
             key.retires_at = key.retires_at.into_iter().chain(retires_at).min();
         }
@@ -166,13 +177,16 @@ fn import_keys(keys: &mut Vec<TokenKey>, source: &SigningKeys, now: Timestamp) {
         let (id, kind) =
             (compute_imported_key_id(cluster_id, key_id), KeyKind::Imported { cluster_id, key_id });
         if keys.iter().all(|key| key.id != id) {
+            let has_retired = known_keys.iter().any(|&(other_cluster_id, other_key_id)| {
+                other_cluster_id == cluster_id && other_key_id > key_id
+            });
             keys.push(TokenKey {
                 id,
                 kind,
                 salt,
                 request_key: 0,
                 created_at: Some(now),
-                retires_at,
+                retires_at: has_retired.then(Timestamp::default).or(retires_at),
             });
         }
     }
