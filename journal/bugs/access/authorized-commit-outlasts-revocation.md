@@ -66,5 +66,8 @@ The first idea was to invalidate `base_lsn`, as a failed lock does. But an owner
 
 The tests are `revoked_commits` in the simulator's fault tests, and `tests/known_issues/fixed/refuse_delayed_commit_after_revocation.py`. A PostgreSQL commit's request grows by about 20 bytes for each token.
 
-Three cases remain. A SQLite commit does not name its signing key, so a delayed one can follow that key's retirement. A leader that is cut off from the controllers counts a key's 4.75 s from when it learns of the change.
+A SQLite commit names its token's signing key in the same field, also in a group, when it is forwarded, and from the extension or an upload. Without that, a delayed one followed the key's retirement.
+`tests/known_issues/fixed/refuse_delayed_commit_after_key_retirement.py` tests it.
+
+Two cases remain. A leader that is cut off from the controllers counts a key's 4.75 s from when it learns of the change.
 And a commit that the leader has proposed in time applies even if replication then stalls.

@@ -5,24 +5,18 @@ With --control, those retransmissions are dropped too.
 """
 
 import signal
-import subprocess
 import time
 from contextlib import suppress
 
 from access_support import create_token
-from harness import IS_CONTROL, Node, check_promise, run_script, signal_node, wait_until
-from node_cluster import start_nodes
+from harness import IS_CONTROL, check_promise, run_script, signal_node, wait_until
+from node_cluster import count_unacknowledged_bytes, start_nodes
 from postgres_support import create_branch, create_tenant, open_session, run_sql
 
 REVOCATION_SECONDS = 5.2
 RETRANSMISSION_TIMEOUT_SECONDS = 15
 INSERT = "INSERT INTO items SELECT sha512(id::text::bytea) FROM generate_series(1, 50) AS id"
 MIN_COMMIT_BYTES = 3000
-
-
-def count_unacknowledged_bytes(target: Node) -> int:
-    sockets = subprocess.check_output(["ss", "--tcp", "--numeric", "--no-header", "dst", target["address"]], text=True)
-    return max(int(line.split()[2]) for line in sockets.splitlines())
 
 
 def main() -> None:

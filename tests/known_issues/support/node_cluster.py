@@ -25,6 +25,11 @@ def run_program(*arguments: str | Path) -> None:
     subprocess.run(arguments, check=True, capture_output=True)
 
 
+def count_unacknowledged_bytes(target: Node) -> int:
+    sockets = subprocess.check_output(["ss", "--tcp", "--numeric", "--no-header", "dst", target["address"]], text=True)
+    return max(int(line.split()[2]) for line in sockets.splitlines())
+
+
 def enter_namespaces() -> None:
     """Executes the script again in new network and mount namespaces."""
     if not os.environ.get("PAGEFORK_TEST_NAMESPACE"):

@@ -137,8 +137,8 @@ pub struct AppendRecord {
     /// Requests a [`TenantUpdate`] since this LSN. That of a commit has only the commit's own event,
     /// because concurrent commits would each repeat the events of all others.
     pub known_lsn: Option<Lsn>,
-    /// The tokens whose transactions a `Commit` of a branch's owner can contain. It is rejected with
-    /// `Unauthenticated` if one of them has been revoked for longer than a token may still be used.
+    /// The tokens whose transactions the record's commits can contain. A commit is rejected if one of its tokens, or
+    /// that token's key, has been revoked for longer than a token may still be used.
     pub author_tokens: Vec<TokenIdentity>,
 }
 define_tenant_request!(200, AppendRecord => AppendResponse);

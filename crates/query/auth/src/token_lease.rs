@@ -57,6 +57,13 @@ impl TokenLease {
         &self.token
     }
 
+    /// Returns the ID of the key that signed a tenant's token.
+    pub fn get_key_id(&self) -> Option<u64> {
+        let verify_token = || self.authenticator.verify_tenant_token(&self.token);
+        let get_id = |token: &VerifiedToken| token.key.id;
+        self.verified_token.as_deref().map(get_id).or_else(|| verify_token().as_deref().map(get_id))
+    }
+
     /// Returns whether [`Authenticator::authenticate`] would accept the token for its own tenant without a wait or a
     /// lookup. That is never the case for an admin token.
     pub fn is_authenticated(&self) -> bool {

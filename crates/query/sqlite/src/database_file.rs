@@ -87,6 +87,8 @@ impl DatabaseFile {
 pub(crate) struct WriteAccess {
     pub client: Client,
     pub branch: Arc<BranchAddress>,
+    /// See [`CommitBuilder::set_signing_key`].
+    pub key_id: Option<u64>,
     pub lock: Option<BranchLock>,
     /// Set if the snapshot is speculative. A statement that is still running then is interrupted: on outdated
     /// data it might never end.
@@ -358,7 +360,8 @@ impl Transaction {
         };
         let regrown_pages =
             self.visible_page_count..base_attributes.page_count.min(attributes.page_count);
-        let Some(WriteAccess { client, branch, lock, commit_slot, .. }) = self.write_access.take()
+        let Some(WriteAccess { client, branch, key_id, lock, commit_slot, .. }) =
+            self.write_access.take()
         else {
             return Err(error!(Internal, "SQLite committed a read-only transaction").into());
         };
@@ -372,7 +375,8 @@ impl Transaction {
         }
         let mut discards = self.dirty_pages.choose_discards()?;
         discards.extend((!regrown_pages.is_empty()).then_some(regrown_pages));
-        let builder = self.prepare_builder(branch.principal, discards)?;
+        let mut builder = self.prepare_builder(branch.principal, discards)?;
+        builder.set_signing_key(key_id);
         if let Some(slot) = commit_slot {
             slot.store_commit(DeferredCommit { builder, attributes, lock });
             self.discard_writes();
@@ -391,6 +395,7 @@ impl Transaction {
         self.write_access = Some(WriteAccess {
             client,
             branch,
+            key_id,
             lock: None,
             speculation_deadline: None,
             commit_slot: None,

@@ -71,6 +71,7 @@ enum LockRequest {
 pub struct FileSession {
     engine: SqliteEngine,
     branch: Arc<BranchAddress>,
+    key_id: Option<u64>,
     position: Position,
     context: ContextPointer,
     transaction: Option<Box<Transaction>>,
@@ -106,12 +107,19 @@ impl Drop for FileSession {
 }
 
 impl SqliteEngine {
-    /// Performs no I/O. A session at any position but `Position::Head` is read-only.
-    pub fn open_file_session(&self, branch: BranchAddress, position: Position) -> FileSession {
+    /// Performs no I/O. A session at any position but `Position::Head` is read-only. `key_id` is that of the key
+    /// that signed the token.
+    pub fn open_file_session(
+        &self,
+        branch: BranchAddress,
+        key_id: Option<u64>,
+        position: Position,
+    ) -> FileSession {
         FileSession {
             engine: self.clone(),
             context: ContextPointer::allocate(&self.0.scratch_space, branch.tenant_id),
             branch: Arc::new(branch),
+            key_id,
             position,
             transaction: None,
             lock_request: None,
@@ -135,7 +143,7 @@ impl SqliteEngine {
         branch: BranchAddress,
         snapshot: Snapshot,
     ) -> FileSession {
-        let mut session = self.open_file_session(branch, Position::Head);
+        let mut session = self.open_file_session(branch, None, Position::Head);
         let transaction = Transaction::new(snapshot, None, self.0.scratch_space.clone());
         session.transaction.insert(transaction).is_scratch = true;
         session
@@ -461,6 +469,7 @@ impl FileSession {
         self.get_transaction()?.write_access = Some(WriteAccess {
             client,
             branch,
+            key_id: self.key_id,
             lock: Some(lock),
             speculation_deadline: None,
             commit_slot: None,

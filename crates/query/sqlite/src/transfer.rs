@@ -49,6 +49,7 @@ const RETAINING_TABLE_QUERY: &str = "SELECT name FROM sqlite_schema WHERE type =
 pub struct DatabaseImport {
     engine: SqliteEngine,
     branch: BranchAddress,
+    key_id: Option<u64>,
     base: Snapshot,
     lock: BranchLock,
 }
@@ -71,7 +72,13 @@ impl SqliteEngine {
             "branch {:?} is not empty; import into a new tenant, or drop all tables and views first",
             branch.name
         );
-        Ok(DatabaseImport { engine: self.clone(), branch: branch.clone(), base, lock })
+        Ok(DatabaseImport {
+            engine: self.clone(),
+            branch: branch.clone(),
+            key_id: None,
+            base,
+            lock,
+        })
     }
 
     async fn has_only_internal_tables(&self, branch: &BranchAddress) -> Result<bool> {
@@ -161,6 +168,11 @@ impl SqliteEngine {
 }
 
 impl DatabaseImport {
+    /// Names the key that signed the token of the import.
+    pub fn set_signing_key(&mut self, key_id: Option<u64>) {
+        self.key_id = key_id;
+    }
+
     /// Commits the file whose content is `chunks`, unless one of them is an error. Returns the commit's
     /// LSN and the database's size. With `is_inspected`, the client has run the [`OverflowScan`] and
     /// erased what is safe to erase, so the file is stored unchanged. `create_key` runs after the last chunk.
@@ -228,6 +240,7 @@ impl DatabaseImport {
         let mut chunks = stream::iter([Ok(Bytes::from(buffer))]).chain(chunks);
         let free_space = FreeSpace::new(&header, size_bytes);
         let mut writer = ImportWriter::new(self.base.clone(), self.branch.principal, free_space);
+        writer.builder.set_signing_key(self.key_id);
         let (mut unit, mut offset) = (Vec::new(), 0);
         let mut spool = (!is_inspected).then(|| {
             let file = self.engine.open_scratch_file(self.branch.clone(), self.base.clone());

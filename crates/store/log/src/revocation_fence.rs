@@ -5,6 +5,8 @@
 //!
 //! Invariant: no commit is proposed with a token that this node has known as revoked for 4.75 s.
 
+use std::cell::LazyCell;
+
 use pagefork_catalog::RecordCommand;
 use pagefork_protocol::{
     record::{ForwardedGroup, Record},
@@ -25,14 +27,15 @@ pub(crate) fn fence_revoked_commits(
 ) {
     let RecordCommand { tenant_id, principal, ref mut record, .. } = *command;
     // The first time is zero while the node knows too few clocks.
-    let get_time =
-        || partition.group.get_quorum_time().max(partition.machine.0.read().catalog.get_time());
+    let now = LazyCell::new(|| {
+        partition.group.get_quorum_time().max(partition.machine.0.read().catalog.get_time())
+    });
     let has_ended = |principal| {
-        !matches!(principal, Principal::Admin | Principal::Token { .. })
-            && node.delayed_keys.is_revoked(principal, None, get_time())
+        let token = author_tokens.iter().find(|token| token.principal == principal);
+        node.delayed_keys.is_revoked(principal, token.map(|token| token.key_id), *now)
     };
     let is_author_revoked = |&TokenIdentity { principal, key_id }: &TokenIdentity| {
-        let (now, state) = (get_time(), partition.machine.0.read());
+        let (now, state) = (*now, partition.machine.0.read());
         let is_revoked = (state.catalog.get_tenant(tenant_id))
             .is_some_and(|tenant| tenant.capture_tokens().is_revoked(principal));
         (is_revoked && !state.recent_revocations.is_in_grace_period(tenant_id, principal, now))
@@ -40,7 +43,9 @@ pub(crate) fn fence_revoked_commits(
     };
     match record {
         Record::Commit(_)
-            if has_ended(principal) || author_tokens.iter().any(is_author_revoked) =>
+            if has_ended(principal)
+                || (principal == Principal::Admin
+                    && author_tokens.iter().any(is_author_revoked)) =>
         {
             let error = error!(
                 Unauthenticated,

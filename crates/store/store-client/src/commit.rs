@@ -126,6 +126,13 @@ impl CommitBuilder {
         self.author_tokens = tokens;
     }
 
+    /// Names the key that signed the principal's token, so that the log refuses the commit after that key's end.
+    pub fn set_signing_key(&mut self, key_id: Option<u64>) {
+        let principal = self.principal;
+        self.author_tokens =
+            Vec::from_iter(key_id.map(|key_id| TokenIdentity { principal, key_id }));
+    }
+
     /// While `is_urgent` is true, the write quota does not delay an admitted commit.
     pub fn set_urgency(&mut self, is_urgent: watch::Receiver<bool>) {
         self.is_urgent = Some(is_urgent);
@@ -448,6 +455,9 @@ pub(crate) async fn append_commits(commits: &[EncodedCommit]) -> (Vec<Lsn>, Opti
         false => RetryPolicy::UnknownOutcome,
     };
     let record = create_record(commits);
+    let mut author_tokens =
+        Vec::from_iter(commits.iter().flat_map(|it| &it.author_tokens).copied());
+    author_tokens.dedup();
     let epoch = commits[0].get_local_branch().and_then(LocalBranch::get_epoch);
     let request = AppendRecord {
         tenant_id: *tenant_id,
@@ -458,7 +468,7 @@ pub(crate) async fn append_commits(commits: &[EncodedCommit]) -> (Vec<Lsn>, Opti
         undelete_lsn: epoch.or(info.undelete_lsn),
         release_lock: lock.as_ref().filter(|_| epoch.is_none()).map(|lock| lock.0.owner),
         known_lsn: Some(view.read().segment_lsn),
-        author_tokens: commits.iter().flat_map(|it| &it.author_tokens).copied().collect(),
+        author_tokens,
     };
     let deferred_lock = lock.as_ref().filter(|lock| lock.0.is_deferred);
     let response = client.send_append(request, deferred_lock, policy);

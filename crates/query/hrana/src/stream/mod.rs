@@ -61,6 +61,7 @@ impl Stream {
     ) -> Result<Self> {
         let mut session =
             service.engine.restore_session(target.branch.clone(), target.position, state.clone());
+        session.set_signing_key(target.context.token.get_key_id());
         if let Some(abort) = abort {
             session.apply_event(TransactionEvent::Abort(abort));
         }
@@ -90,6 +91,7 @@ impl Stream {
     pub async fn set_target(&mut self, target: &Arc<Target>) {
         if !Arc::ptr_eq(&self.target, target) {
             self.target = target.clone();
+            self.session.set_signing_key(target.context.token.get_key_id());
             if !Box::pin(self.session.set_principal(target.branch.principal)).await {
                 self.release_lock();
             }

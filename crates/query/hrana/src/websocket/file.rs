@@ -87,7 +87,9 @@ struct FileSocket {
 
 impl FileSocket {
     async fn serve_socket(mut self, service: &Service, target: &Arc<Target>) {
-        let session = service.engine.open_file_session(target.branch.clone(), target.position);
+        let key_id = target.context.token.get_key_id();
+        let session =
+            service.engine.open_file_session(target.branch.clone(), key_id, target.position);
         let (branch, termination) = (target.branch.clone(), Interrupt::default().create_handle());
         let monitor = SessionMonitor::new(
             &service.activity,

@@ -69,14 +69,16 @@ async fn run_import(
         supervise_stream(read_chunks(body, query.checksum), context.create_token_lease(access));
     // The end of the body, which starts the commit, can arrive long after its last chunk.
     let token = context.create_token_lease(access);
+    let key_id = token.get_key_id();
     let last_check = async move { stream::iter(token.confirm_token().await.err().map(Err)) };
     let chunks = chunks.chain(stream::once(last_check).flatten()).boxed();
-    let import = match start {
+    let mut import = match start {
         ImportStart::New(import) => import,
         ImportStart::Repeated(key, outcome) => {
             return Ok(Json(key.replay_import(outcome, chunks, file_bytes).await?));
         }
     };
+    import.set_signing_key(key_id);
     let checksum = Arc::new(Mutex::new(DatabaseChecksum::default()));
     let chunks = chunks.inspect_ok({
         let checksum = checksum.clone();

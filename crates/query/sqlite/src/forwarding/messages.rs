@@ -40,6 +40,8 @@ pub(crate) struct ForwardedTransaction {
     pub state: SessionState,
     /// One row change, or a transaction from its `BEGIN` to its end. They run until one fails.
     pub statements: Vec<ForwardedStatement>,
+    /// Of the key that signed the client's token.
+    pub key_id: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -83,7 +85,11 @@ pub(crate) struct ResultRecorder<'a> {
 
 impl ForwardedTransaction {
     /// Returns `None` if the statements are too large to be forwarded.
-    pub fn new(state: &SessionState, statements: &[(&str, Arguments<'_>)]) -> Option<Self> {
+    pub fn new(
+        state: &SessionState,
+        key_id: Option<u64>,
+        statements: &[(&str, Arguments<'_>)],
+    ) -> Option<Self> {
         let get_size = |(sql, arguments): &(&str, Arguments<'_>)| {
             let named_sizes =
                 arguments.named.iter().map(|(name, value)| name.len() + value.get_size_bytes());
@@ -105,6 +111,7 @@ impl ForwardedTransaction {
                 result_key: rand::random(),
                 state: state.clone(),
                 statements: statements.iter().map(copy_statement).collect(),
+                key_id,
             }
         })
     }

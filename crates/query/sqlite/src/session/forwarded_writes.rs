@@ -45,6 +45,7 @@ impl SqliteEngine {
             };
             let state = transaction.state.clone();
             let mut session = engine.restore_session(branch, Position::Head, state);
+            session.set_signing_key(transaction.key_id);
             session.run_forwarded_transaction(&write, &transaction).await
         };
         self.run_task(tenant_id, &quota, task).await

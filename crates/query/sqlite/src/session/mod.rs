@@ -68,6 +68,7 @@ impl SessionState {
 pub struct Session {
     engine: SqliteEngine,
     branch: Arc<BranchAddress>,
+    key_id: Option<u64>,
     position: Position,
     state: SessionState,
     connection: Option<Box<Connection>>,
@@ -114,6 +115,7 @@ impl Session {
         Self {
             engine,
             branch: Arc::new(branch),
+            key_id: None,
             position,
             state,
             connection: None,
@@ -297,6 +299,17 @@ impl Session {
     /// Returns the LSN of the last commit since the previous call, else of the last snapshot read.
     pub fn take_lsn(&mut self) -> Option<Lsn> {
         self.commit_lsn.take().or(self.read_lsn.take())
+    }
+
+    /// Names the key that signed the token of later commits, that of the open transaction too.
+    pub fn set_signing_key(&mut self, key_id: Option<u64>) {
+        self.key_id = key_id;
+        if let Some(connection) = &self.connection
+            && let Some(mut transaction) = connection.get_transaction()
+            && let Some(access) = &mut transaction.write_access
+        {
+            access.key_id = key_id;
+        }
     }
 
     /// Later statements and commits run as `principal`, those of the open transaction too. Returns `false`

@@ -40,8 +40,9 @@ impl Session {
             [(sql, _)] => classify_statement(sql) == StatementKind::RowChange,
             _ => is_repeatable_transaction(list_sql()) && list_sql().any(is_write),
         };
-        let transaction =
-            is_forwardable.then(|| ForwardedTransaction::new(&self.state, statements)).flatten();
+        let transaction = is_forwardable
+            .then(|| ForwardedTransaction::new(&self.state, self.key_id, statements))
+            .flatten();
         self.speculation = transaction
             .map_or(SpeculationState::Inactive, |it| SpeculationState::Offered(it.into()));
         self.speculation.is_forwarded()

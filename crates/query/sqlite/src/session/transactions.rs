@@ -102,6 +102,7 @@ impl Session {
         let write_access = can_write.then(|| WriteAccess {
             client: engine.client.clone(),
             branch: branch.clone(),
+            key_id: self.key_id,
             lock,
             speculation_deadline: snapshot
                 .is_speculative()

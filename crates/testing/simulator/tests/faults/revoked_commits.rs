@@ -187,11 +187,13 @@ fn report_the_success_of_a_commit_whose_retry_follows_the_revocation() {
 
 /// SQLite commits with its client's principal, alone or in a group, which may have forwarded writes.
 #[test]
-fn refuse_only_the_queued_commits_of_a_revoked_admin_token() {
+fn refuse_only_the_queued_commits_of_a_revoked_admin_token_or_key() {
     for (revocation, is_forwarded) in [
         (Revocation::AdminToken, false),
         (Revocation::CreatingAdminToken, false),
         (Revocation::AdminToken, true),
+        (Revocation::SigningKey, false),
+        (Revocation::SigningKey, true),
     ] {
         run_simulation(1, async |simulation| {
             let mut fixture = Fixture::start(&simulation, revocation).await;
@@ -204,6 +206,9 @@ fn refuse_only_the_queued_commits_of_a_revoked_admin_token() {
                     tenant.client.join_write_queue(&address, RECOVERY_TIMEOUT).await?;
                 let attributes = base.get_info().attributes;
                 let mut commit = CommitBuilder::new(base, principal, Vec::new());
+                let is_signed = matches!(revocation, Revocation::SigningKey)
+                    && !Principal::is_admin(&principal);
+                commit.set_signing_key(is_signed.then_some(SIGNING_KEY_ID));
                 if is_forwarded {
                     let request_id = RequestId {
                         client_id: 1,
