@@ -58,7 +58,7 @@ async fn release_the_scan_slot_between_the_reads_of_a_file_session() {
     // With this budget every scan needs its tenant's slot.
     let engine = store.create_engine(|config| config.memory_budget_bytes = 6 << 20);
     let mut sessions =
-        [(); 2].map(|()| engine.open_file_session(create_address("main"), Position::Head));
+        [(); 2].map(|()| engine.open_file_session(create_address("main"), None, Position::Head));
     let create_request = |operation| FileRequest { writes: Vec::new(), operation };
     for session in &mut sessions {
         session.handle_request(create_request(FileOperation::Begin)).await.unwrap().unwrap();

@@ -103,7 +103,7 @@ async fn release_the_lock_of_a_stopped_statement_that_does_not_yield() {
 #[tokio::test]
 async fn release_the_lock_of_a_file_session_that_retries_on_an_outdated_snapshot() {
     let store = TestStore::start().await;
-    let mut session = store.engine.open_file_session(create_address("main"), Position::Head);
+    let mut session = store.engine.open_file_session(create_address("main"), None, Position::Head);
     let create_request = |operation| FileRequest { writes: Vec::new(), operation };
     session.handle_request(create_request(FileOperation::Begin)).await.unwrap().unwrap();
     run_script(&mut store.open_session("main"), "CREATE TABLE t(a)").await;
