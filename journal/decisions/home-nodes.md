@@ -77,3 +77,25 @@ Forks were slower in every pair, by 1% to 21%. Placement takes a few locks for e
 
 A query node moves up to two thirds of a hot segment's page ranges to a replica that responds at least 1.5 times sooner. Latency covers both load and distance, so the rule does not read failure domains.
 Ranges move whole, so a block is still cached once. Only a unit test covers the effect, because the replicas of one machine have equal latency.
+
+## The rules in 0.2.0
+
+With more than three query nodes, each tenant prefers a few, which its `query_urls` names. Send the tenant's REST requests there.
+
+Query nodes are divided among the log partitions in proportion to the partitions' load, so that each talks to few leaders and sends them large batches.
+The division follows a rise in load within about 10 s, and a fall after 5 minutes. A tenant has two of its partition's nodes, and one more for each 250 requests a second on the partition.
+
+`query_urls` names only the first two, unless the answering node receives over about 130 of the tenant's SQLite requests a second. It leaves out a node whose
+`machine` level is 0.8 above the others', so get the tenant again when its forks go to other nodes.
+
+| Fork | Preferred home |
+|---|---|
+| With a name and no TTL | One of the tenant's nodes, by its name |
+| Any other | The tenant's first node, or one of as many as its load has recently needed |
+| With at most three query nodes | The node that answered, unless it is overloaded |
+
+A fork goes to a further node if work waits longer on the preferred one. Each node measures that itself, so a slow or crowded machine gets fewer forks.
+A tenant uses the nodes of its partition first, and any other once those are short of CPU. New forks avoid a failed or paused node within about a second.
+
+Another of the tenant's nodes becomes the owner if starts queue on the first and the other has far less delay, or if the first is near a limit on its instances.
+With at most three query nodes, this happens only in an overload.

@@ -56,6 +56,30 @@ The review read the code and tested counterexamples. It did not repeat the bench
 For the last row, `finish_every_started_transaction_while_memory_is_short` ran unoptimized on a busy machine, and signals stopped it for 80% to 92% of the time.
 Before that change, five of eight runs failed 6 to 111 of their 192 transactions. After it, one of eight runs failed 5.
 
+## The rules in 0.2.0
+
+An overloaded query node refuses new forks, so that the jobs on existing branches finish at its full speed. The fork then goes to another of the tenant's
+nodes. A node without recent reads cannot tell whether the log is overloaded, so it gets only as many forks as the first node's limit allows. With over three query nodes, the same holds for one that has no free core. If that refuses too, or the request came through a load balancer, the response is status 429 with the code `overloaded` and
+`Retry-After`. The commands and the Rust SDK repeat the fork until their timeout, and the CI action for five minutes. A repeated request whose `Idempotency-Key` has an outcome gets that outcome.
+
+The node measures how long SQLite reads wait for their snapshot, their memory and a thread. It is overloaded while over 24 reads wait, and the wait exceeds twice the shortest one plus 5 ms, plus 12 ms divided by the node's cores for batching.
+That must last for about two seconds, or less if the queue grows quickly. Long queries, waits for a lock and PostgreSQL sessions do not count.
+
+| Reads wait in | Refused first | Always admitted |
+|---|---|---|
+| Most active tenants | The tenants that fork most | 5 forks a second on the node |
+| A few tenants | Only those tenants | 5 forks a second for each |
+
+For PostgreSQL, the node counts the instances that have been requested and are not ready yet. Its limit is the number that it finishes in a second, or in 250 ms while it has no free core, but at least one per core and at least four. It is overloaded once it has
+stayed at that limit for a second, or reaches it with over four starts per core. That number and the next include the forks of the last two seconds that await their first connection.
+The node then refuses a fork if that many starts would precede the tenant's next one, with tenants taking turns.
+So one tenant's starts cause no refusal for a tenant that has none. The node also refuses a tenant's forks while four of its starts have taken over a second,
+and while over 15/16 of the node's or the tenant's instances have connections.
+
+Statements queue for SQL memory while over half of the node's or their tenant's is used. One starts when 1 MiB can be reserved for it, and grows beyond that when 8 MiB can.
+Tenants take turns, and open transactions precede new ones. A tenant that uses under 1/64 of the node's SQL memory waits only when the last eighth is reached, or from 5/8 on for a statement beyond 1 MiB. A writer waits before it takes the branch's lock.
+If idle transactions or long queries hold the memory, so that the queue does not move for 10 s, the statement continues and can reach the limit.
+
 ## What remains
 
 - PostgreSQL sessions, the extension and writes give no delay samples, so an overload of those alone refuses no fork.

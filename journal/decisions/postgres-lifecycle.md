@@ -71,3 +71,13 @@ Starting the first instance without a zygote would save one clone, but would mak
 | A cold tenant's start in a few storage requests | It needs a stored list of the start's pages. The [base image](postgres-base-image.md) has since provided one |
 
 The huge pages were not measured with fragmented memory, where a fault can wait for compaction, nor at a high rate.
+
+## When idle instances stop in 0.2.0
+
+| Condition | Result |
+|---|---|
+| Less than half of a resource would be free if one more instance grew to its limits. On a large machine, a quarter after eight such instances suffices, and so do descriptors for 512 sessions | Instances of branches that were created with a TTL stop after 5 s without a connection |
+| Less than an eighth of a resource, or of the permitted instances, is free | All instances stop after 5 s without a connection |
+| The node or the tenant is at its instance limit | The instance that has been idle for longest stops. If none is idle, the connection gets `53300` |
+| Memory runs out | The kernel kills the largest process of an instance, and not the node. That instance's sessions end |
+| Two instances per core are starting | Further starts wait, in fair order between tenants. One start delays the others for at most 500 ms. If starts pile up, the node refuses forks |

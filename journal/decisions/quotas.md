@@ -79,3 +79,44 @@ at a load average above 100. Its usage counters over 16 s, in intervals of 4 s:
 
 No quota delayed or refused anything. Later in the run the generator fell behind and dropped 2,759 jobs, still with no
 throttling, while the load average rose to 136.
+
+## The rules in 0.2.0
+
+| Work in progress | Over the quota |
+|---|---|
+| A large commit whose first part was admitted | Slowed, never refused. One 256 KiB chunk waits at most 30 s; the rest stays as debt |
+| A page read of a running SQLite statement | Slowed. Refused only if earlier reads need more than 10 s |
+| A request of an open SQLite transaction, or of an HTTP stream with temporary objects or long stored SQL | Slowed. Over HTTP, the CPU quota can refuse one of 128 KiB or more unless it begins with `{"baton":`, as those of the stock clients do |
+| PostgreSQL's page reads and commits | Slowed, never refused |
+
+Query nodes spend from local shares of the tenant's token buckets, and report to the partition leader every second in one
+batched request, or every 100 ms while a tenant is busy or near a limit. A node waits for the leader only at its first use of a tenant. After a pause it spends from its old share
+until its next report, and the tenant repays any excess. While a partition has no leader, the last
+shares stay in force; a new leader starts with full buckets.
+
+A connection beyond `max_connections` waits up to 500 ms for another to close. The connections of a failed query node stop
+counting after 3 s. A quota below 256 is exact, and costs a new connection up to one round trip to the leader. A larger one
+costs none while the tenant uses at most half of it, and each query node can exceed it by 1/32. After a change of leader, the
+count is incomplete for up to a second.
+
+| To free space | Takes effect |
+|---|---|
+| Delete a throwaway branch, or purge any branch | At once, unless a descendant or an export still reads it. Two parts follow only with a later measurement: what small updates took beyond their charge and, for a branch with commits older than the retention period, as many bytes as storage nodes collected during its life |
+| Delete data | When its history has left `retention_seconds` and storage nodes have collected it. Tenants above half of their quota are measured every 5 s, and other active ones above 1/128 of it every 30 s |
+
+A purge subtracts what the branch's writes were charged. If storage nodes had compressed them, that is more than they occupied, so `storage_bytes` can be
+too low for up to 200 s, by at most `max_storage_bytes`.
+
+| Resource | Rule |
+|---|---|
+| Log admission | A partition has 2 MiB of records in flight, each counted as at least 2 KiB. A light tenant's record uses a reserve and does not wait. Within a tenant, protected branches come first. A branch operation or a new SQLite commit gets 503 at once if its tenant fills half of the queue's free part, or after a wait of 3 s |
+| Lists of branches and history | A tenant's lists on one query node may request 16,000 entries at once, until their responses are sent. Up to 256 more wait for 10 s, and others get 429. A log node builds four lists at a time, in a fair order |
+| Connections to the log | Records over 64 KiB have their own connection, so lookups and small commits do not queue behind them. A tenant has 4 MiB of staged chunks in flight from one query node, protected branches first |
+| Delivery to storage | Batches of about 768 KiB, ordered by each tenant's delivered bytes |
+| Expiry and purge | 128 deadlines per log entry, shared equally between tenants. Long chains and purged tenants are removed in steps of 256 timelines |
+| Storage nodes | See Storage |
+| SQL CPU | Equal between SQLite tenants, in slices of 1 to 4 ms, whatever their numbers of statements. Within a tenant, short statements that have begun and protected branches come first; see SQLite. PostgreSQL instances yield to them |
+| A query node's memory and temporary files | A tenant gets at most half, and heavy tenants leave a quarter to light ones; see Limits |
+| Long scans | Past 32 pages, a scan reserves 4 MiB. While more than half of the node's SQL memory is used, a tenant starts one scan at a time, and its others wait up to 10 s |
+| A query node's page cache | Pages that were read again later outlast a scan. Half of the cache is divided equally: within that share, a page used in the last minute is not evicted |
+| A query node's connections | Past the limit, a new one displaces the oldest of the tenant that has the most; see Limits |

@@ -91,3 +91,18 @@ It erases a node as soon as `remove` succeeds, and cuts the power of a node that
 seeds had 211 drains, 143 removals and 101 such restarts, and passed. Seed 917 was the one failure in the next 900: a
 drained node was removed although the operator had received a refusal, around a change of the controller's leader. No data was at risk. My reading is that a retry was refused while its first attempt was
 still counting replicas; the log had no line that proves it. Removals now run one at a time, and only in the term in which they began.
+
+## The rules in 0.2.0
+
+| Condition | Reaction | Pace |
+|---|---|---|
+| A segment is not on the nodes that its hash selects | It moves, one replica at a time | 32 segments per partition at a time, or 2,048 for lost replicas, at the storage nodes' repair rate |
+| A storage node's data takes over 85% of the space available to it | It takes no segments of a lost node until that is below 80%, and new ones only if its failure domain needs a replica, has no other node, and the two other replicas have space. No move takes the last tenth of its space | Within a few seconds |
+| A storage node is at 1.4 times its cell's mean, in disk use (over 50%) or in page reads (over 10,000 a second) | A share of its segments moves away, and back once it is below the mean | 10% every 30 s |
+| A partition has over 2,000 requests a second for each core of its leader, of which four count | Its tenants move to partitions that then stay 25% below its load per core. A dominant tenant's active neighbors leave it alone. A tenant with over 32 MiB of metadata stays | 32 tenants every 30 s, and each at most every 10 minutes |
+| Log nodes differ in partitions per core, weighted by requests | Replicas and leaders move, so hot partitions go to the largest nodes, or have their nodes to themselves. New tenants avoid them. A partition counts as hot for 5 minutes after its load has ended | 8 partitions at a time |
+| A log node has less than 64 MiB free | It is a move's target only if a replica must move and no other node can take it | Within a few seconds |
+
+If a log node fails or is drained before its new partition has started, the controller replaces that partition with one on healthy nodes, once there are enough.
+
+For `--safe-to-stop`, other voters that lag, are low on disk space or do not sync a test write within 1.2 s do not count. Neither do followers that cannot reach each other, or storage nodes whose flushes fail.

@@ -57,6 +57,15 @@ That advantage of many new statements over one old one is real, and only the CPU
 | Plain instead of vectored writes for responses | Not run. hyper would copy a whole response, and keep that buffer for the life of the connection |
 | `xFetch` instead of copying pages | Not built. It could save about 3%, but on a corrupt page SQLite may read past the end, into another tenant's memory |
 
+## The rules in 0.2.0
+
+| Work | Runs |
+|---|---|
+| The first 10 ms of a request's CPU time, and the first millisecond after each wait for I/O | On foreground threads, in slices of 1 ms, ordered by each tenant's use |
+| Longer work, and a request that has used a temporary file | On background threads, which have a low priority, in slices of 4 ms and in the same order |
+
+About 4 ms after a call that cannot be interrupted begins, its thread gets a low priority and another thread replaces it.
+
 ## What is left
 
 Counts per job on the standard data, before the statement cache grew:

@@ -130,3 +130,19 @@ latency thread then has a small part of that, whatever its nice value. In any ot
 The fix is to move the node's threads and its instances into one cgroup, and to give the instances the weight of bulk threads inside it. It was not built, because the outer weight has no
 safe default. With 1,024, each query node of a test suite outweighs all log and storage nodes of the session together, and yet a node in a container is weaker than one compiler process. On
 cgroup v2, the node and its instances already share a parent, so only the node's own SQLite tenants can starve the instances.
+
+## The rules in 0.2.0
+
+The kernel's run queue and the disk's queue know no tenants, so log, storage and query nodes have two classes of threads.
+
+| Class | Work | Kernel | Disk |
+|---|---|---|---|
+| `latency` | Lookups, commits, their delivery, and reads of up to 16 pages | A time slice of 0.1 ms. From Linux 6.12 on, that lets it preempt other threads | No limit |
+| `bulk` | Larger reads, staged chunks, flushes, compaction, collection, repairs, backups, lists and the log's snapshots, with their connections | The node's nice value plus 10 | 512 KiB in flight for the whole node |
+
+A log or storage node starts with one active latency thread. It doubles them when they are 85% busy for 50 ms, up to `--worker-threads`,
+and halves them when fewer would have sufficed for 0.5 s.
+
+A PostgreSQL session that wakes its query node 1,000 times a second moves to a *polling thread*, which spins for 2 ms after each request and serves up to 12 sessions of any tenants.
+Spinning can use a quarter of a query node's cores, at most eight, and cores on the two log nodes that answer those threads. It is charged to no tenant.
+A thread that gets less than 75% of a core stops spinning for 200 ms.
