@@ -45,6 +45,16 @@ The first version of the handshake queue failed that start. It took a connection
 fails at once and frees its slot, so the queue never filled, and served the kernel's backlog oldest first. The controllers coped, but the three log nodes refused 95,000 handshakes and
 had not founded their partition after 90 s. The queue now empties the backlog before it chooses, and they refused 952. The table's first two runs used the first version.
 
+## The rules in 0.2.0
+
+| Rule | Detail |
+|---|---|
+| Retries back off | By 2 ms for each node beyond 50, times a random 0.5 to 1.5. A node that has not joined uses an eighth of the time since its start, up to 2 s. A redirect is followed at once |
+| Probes for relays back off | They first wait as long, or 8 s before the node has joined. The interval then doubles four times. All of a node's requests share it |
+| Handshakes are bounded | Every node starts at most 8 at a time, the newest first, and closes a connection that has waited for 2.5 s. A slow client counts for only 20 ms |
+| A controller's Raft has its own thread | A connection moves there if its first request is Raft's |
+| Token keys come from nearby | While the controller is late, a query node asks the log nodes of its own cell, and the others only after 1 s |
+
 ## What stands in the way
 
 - The keepalive pings between the nodes of a cell have no backoff. With 130 storage nodes and 470 query nodes in one cell they open 61,000 connections. With the first version of the

@@ -27,3 +27,21 @@ The test now sees no commit and read above 150 ms. A stopping node, which used t
 
 A replacement's join had stalled commits for 4 s on real machines. On loopback, the released build stalled for at most 157 ms in two joins, so the cause is
 presumably the same: connections to the address that were opened while it was silent. The simulated test covers that case. It was not measured again on real machines.
+
+## The rules in 0.2.0
+
+A node that cannot reach a group's leader sends its requests through another member, about 0.4 s after the link fails. That member relays the whole
+connection, so this applies to every request to a log partition or the controller. The node tries the direct link every second, and returns to it
+when it responds. If no member reaches both, the node searches for a chain of members after 1 s.
+`pagefork cluster status` lists each log or storage node that a query node cannot reach.
+
+A query node that reaches no controller and only one log node reads the token keys from a majority of the partition through that node.
+
+A storage node that cannot connect to a log partition sends its requests through one of up to eight query nodes, healthy ones of its cell first.
+Its heartbeats never use query nodes, so a storage node that reaches no controller becomes `unreachable`, and then `lost`.
+If it can open no connection at all, it still serves forks: a query node sends their ancestry once a read has waited for 1.8 s.
+
+A node whose heartbeat has no response after two intervals, or whose disk is stalled, takes newer cluster maps from the log nodes of its cell or its partitions.
+
+A query node forwards a Hrana request through the tenant's log nodes if the node that holds its stream responds only through them.
+A new relayed connection must answer within 0.5 s, or 1.5 s if connecting to every relay took over 0.2 s.

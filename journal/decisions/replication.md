@@ -199,3 +199,43 @@ A change of timing in the RPC layer made a test lose commits that were acknowled
 erased the other. A replica now forces recovery only after it has ranked first for 3 s, and the failing schedule passes. Survivors that cannot
 reach each other can still both continue, which is why the override is the operator's decision. That timer also failed, and
 [forced-recovery.md](forced-recovery.md) describes what replaced it.
+
+## Throughput and CPU time
+
+```sh
+# Not run by the tests: it needs a release build.
+cargo run --release -p pagefork-replication --example measure_replication -- --clients 64
+```
+
+Three processes of two threads each, with TLS over loopback and one shared virtio disk, on a 32-core AMD EPYC guest.
+Other jobs kept the load average between 60 and 140, so latencies are upper bounds. CPU is the sum of all three
+processes. Ranges span three runs.
+
+| Arguments | Per second | p50 | CPU per operation |
+|---|---|---|---|
+| `--clients 1` (1,000 B) | 310 to 610 | 1.1 to 1.6 ms | 970 to 1,150 µs |
+| `--clients 64` | 13,500 to 15,600 | 2.5 to 3.2 ms | 32 to 44 µs |
+| `--clients 256 --groups 4` | 38,500 | 6.1 ms | 21 µs |
+| `--clients 8 --command-bytes 1048576 --seconds 8` | 219 | 30 ms | 5.8 ms |
+| `--operation read` | 14,900 to 16,400 | 47 to 51 µs | 62 to 70 µs |
+| `--operation read --clients 64 --groups 4` | 225,000 | 187 µs | 3.4 µs |
+| `--clients 0 --groups 4` | | | 0.016 cores |
+| `--clients 0 --groups 64` | | | 0.10 cores |
+
+## Disks and snapshots in 0.2.0
+
+- A node with less than 64 MiB of free disk space hands over leadership and stops retaining applied entries. While the leader
+  or a majority is in that state, commits, forks and resets are refused. Deletions of branches and the other small records are
+  accepted. So are, while the partition's backlog is under 1 MiB, SQLite's deletions and PostgreSQL's commits of up to 256 KiB; PostgreSQL then refuses
+  writes other than `DROP` and `TRUNCATE`. These records have at least 8 MiB of preallocated WAL (2,048 syncs) less what was written before the next check of free
+  space, 100 ms later. The file `reserve` holds the space for the snapshots that let the WAL reuse its segments.
+- While a write or sync fails, the node refuses entries, hands over leadership and retries every 100 ms.
+- An entry carries the leader's time if a majority of the clocks confirms it, by reports of the last 50 s. Otherwise the leader takes the latest time that a majority
+  allows, and waits until that time has certainly passed. It refuses the entry if the wait would exceed 500 ms, or if most clocks are further than that from the time.
+- A replica whose write has taken 5 s is reported as not ready, and hands over leadership. A follower that stays behind the WAL retention for 2 s gets a snapshot.
+- A snapshot is encoded in memory, one at a time per node. One that exceeds the free disk space is built again from the later state.
+- A group without a quorum takes no snapshot of its uncommitted entries, so the node's WAL grows until that group recovers. The entries of a
+  partition that the cluster map no longer lists are copied to the end of the WAL instead, and so are those of a waiting replica unless the disk is low on space.
+- A node that reboots with a full disk cannot record its verification, so it repeats it at each restart until space returns.
+- After a reboot, old copies on a majority of the members cannot be detected. Nor can a virtual machine that is reverted together with its
+  memory, so revert only its disk.

@@ -103,6 +103,19 @@ was an interval for page reads: a small node sends each storage node an estimate
 
 The 64 KiB buffer below `rustls`, which otherwise reads 4 KiB per system call, was not timed. Neither was counting the commands in flight to delay the spare follower.
 
+## The rules in 0.2.0
+
+| Stage | Waits |
+|---|---|
+| A query node's lookups in one partition | Until the previous batch returns, for at most 5 ms per unanswered batch and 40 ms in all. 32 lookups wait only if two batches are unanswered |
+| Its records and lookups, while four are pending on a node with at most four cores | For an interval of four network round trips, and at most 12 ms divided by its cores. Below 3 ms there is none. It ends early for an ownership check, 16 records, or as many requests as the node last had at once. They then share one request and one response. A lookup that waits 50 ms for those records is sent again |
+| A log partition's next entry | While two entries or eight records are in flight: for an entry to be applied, or for 64 records |
+| Entries for a follower that the quorum does not need | While three records are in flight on average: for up to 25 ms or 192 KiB, or until a commit is late |
+| Records for a storage node | After a burst of 16 batches: for up to 100 ms or 48 KiB, or until a read on that node needs one |
+| A follower's application of committed entries | For up to 60 ms or 4 MiB, or for the next heartbeat |
+
+A lookup confirms the leader by asking followers for their terms. If one is slow, the leader asks them instead. Concurrent lookups and ownership checks share one request and one confirmation. A busy small node asks no follower if its request also has a record: the commit of that record is the confirmation.
+
 ## What stands in the way
 
 The target of 2,500 jobs/s within the limits was not shown.

@@ -63,6 +63,28 @@ A lossy leader is found only as fast as its probes are lost. The same simulation
 
 At 10 ms, one loss causes the next, and a healthy cluster with 0.5% loss keeps moving its leader.
 
+## The rules in 0.2.0
+
+Every 90 ms, each node sends a small probe to the other voters of its groups, and every 30 ms while a recent response was 150 ms late. A sample is the time from that tick until a response, so it includes
+the link's delay, retransmissions, and the time in which either node did not run. A node's *latency* is the time within which a quorum responds,
+over the last 15 samples. Followers report theirs to the leader.
+
+| Rule | Reason |
+|---|---|
+| A leader hands over if 6 of its samples reach 50 ms, and four times what all but 2 samples of a healthy follower stay within | One stall below the election timeout does not count, nor does a delay that all nodes have |
+| It then starts no election for 2 s | If the transfer is lost, the followers elect one of themselves |
+| For the next 10 s it reports the latency that it had as leader, and is not preferred. That period grows fourfold with each repetition, up to 10 minutes | A load that makes every leader slow moves ever more rarely |
+| The successor must not reach fewer of the partition's storage nodes. Asking it takes one round trip, or 1 s if one of them is silent | It would hand the group back |
+
+These are the virtual times until another node leads, in 40 simulated runs each with three voters, without the question about storage nodes:
+
+| The leader has | Median | Longest |
+|---|---|---|
+| 50 to 160 ms of delay each way | 0.7 to 0.8 s | 0.9 s |
+| 10% to 25% packet loss each way | 1.2 to 1.3 s | 2.9 s |
+| 5% packet loss | 1.7 s | 6.7 s |
+| 10% to 40% of each period of 100 to 500 ms to run in | 0.7 to 1.2 s | 1.7 s |
+
 ## What stands in the way
 
 - With loss, the slowest runs still miss the 2 s: detection takes 0.6 s or more, a successor's report must be recent, and the transfer itself is often lost.
