@@ -54,11 +54,15 @@ The author also paused each of two owners for 9 s under four writers, with `pg_r
 
 Not run: full disks. On full disks, a branch whose setting was turned off cannot start until the removal of its slots is stored.
 
-## One unexplained failure
+## One timeout
 
 `stream_every_commit_through_kills_of_the_owner` timed out once in its first 20 runs on version 15, and in none of 20 on version 18. After both takeovers, one of the two consumers
 did not receive the last row within 120 s. The test recorded neither which one, nor the subscriber's log. With those added, 234 further runs passed, 10 to 16 at a time.
 
-The likely cause is unconfirmed. `process_syncing_tables_for_sync` drops the slot of a table's first copy before it commits that table's state. If the drop is applied
+The likely cause is a defect of the stock subscriber. `process_syncing_tables_for_sync` drops the slot of a table's first copy before it commits that table's state. If the drop is applied
 and its response is lost, the subscriber then needs a slot that no longer exists. The test's first kill comes at about that time, and the persist makes that window longer
-than on a stock server. The test is unchanged. The next step is to print both consumers' logs at the timeout, and to cut the connection at that command on a stock publisher.
+than on a stock server.
+
+A proxy between two stock servers of version 15 dropped that one response. The subscriber then stayed in the state `f`, logged that the slot does not exist, and received no later row.
+That confirms the defect, but not that it caused this timeout, whose logs are lost. The test now holds the subscriber in its first copy for one kill, which it reached only by chance before,
+and kills twice more after that copy has ended.

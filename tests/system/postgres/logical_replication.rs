@@ -114,8 +114,12 @@ pub async fn stream_every_commit_through_kills_of_the_owner(major_version: u8) -
     let url = format_url_of_both_nodes(&fixture, &token);
     run_query(&connect_with_token(&fixture, 0, &token).await, CREATE_SLOT).await;
     run_query(&fixture.connect(0, "main").await, &format_insert("before the copy")).await;
+    // Its row holds the subscriber in its first copy until the first kill. The later kills follow that copy's end,
+    // at which a stock subscriber cannot recover from a lost connection.
+    let blocker = connect_url(&server.format_url("postgres"), "").await.unwrap();
+    run_query(&subscriber, CREATE_TABLE).await;
+    run_query(&blocker, &format!("BEGIN; {}", format_insert("before the copy"))).await;
     for sql in [
-        CREATE_TABLE,
         "ALTER SYSTEM SET wal_retrieve_retry_interval = '200ms'",
         "SELECT pg_reload_conf()",
         &format!("CREATE SUBSCRIPTION copy CONNECTION '{url}' PUBLICATION everything"),
@@ -124,14 +128,15 @@ pub async fn stream_every_commit_through_kills_of_the_owner(major_version: u8) -
     }
     let receiver = Receiver::start(&fixture, &token, &[]);
 
-    for owner_index in [0, 1] {
+    for (round, owner_index) in [0, 1, 0].into_iter().enumerate() {
         let write_rows = async |writer_index: usize| {
             let session = fixture.connect(writer_index % 2, "main").await;
             for number in 0.. {
-                let name = format!("{owner_index}-{writer_index}-{number}");
+                let name = format!("{round}-{writer_index}-{number}");
                 // The checkpoint lets the slots advance, and `VACUUM` then removes catalog rows.
                 let statements = match (writer_index, number % 4) {
-                    (0, 1) => "ALTER TABLE items ALTER revision SET DEFAULT 0".into(),
+                    // The held copy has a lock on the table.
+                    (0, 1) if round > 0 => "ALTER TABLE items ALTER revision SET DEFAULT 0".into(),
                     (0, 2) => "CHECKPOINT".into(),
                     (0, 3) => "VACUUM pg_class, pg_attribute".into(),
                     (1, 1) => format!("BEGIN; {}; ROLLBACK", format_insert(&name)),
@@ -146,10 +151,16 @@ pub async fn stream_every_commit_through_kills_of_the_owner(major_version: u8) -
             }
         };
         let kill_owner = async {
-            receiver.wait_for_name(&format!("{owner_index}-0-12")).await;
+            receiver.wait_for_name(&format!("{round}-0-12")).await;
+            let copy_state = match round {
+                0 => "pg_locks WHERE NOT granted",
+                _ => "pg_subscription_rel WHERE srsubstate = 'r'",
+            };
+            crate::sessions::wait_for_row_count(&subscriber, copy_state, 1).await;
             restart_owner(&fixture, owner_index).await;
         };
         tokio::join!(join_all((0..3).map(write_rows)), kill_owner);
+        run_query(&blocker, "ROLLBACK").await;
     }
 
     let session = fixture.connect(0, "main").await;

@@ -249,6 +249,7 @@ fn main() -> ExitCode {
         major_upgrades::follow_a_large_branch_through_kills: [15],
         major_upgrades::keep_databases_and_passwords: [15],
         major_upgrades::keep_the_passwords_of_the_source: [15],
+        major_upgrades::copy_a_commit_that_follows_the_last_snapshot: [15],
         major_upgrades::change_nothing_after_a_failure: [15],
         major_upgrades::release_the_locks_without_a_switch: [15],
         major_upgrades::keep_the_version_of_each_branch: [15],

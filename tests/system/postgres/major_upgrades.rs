@@ -14,6 +14,7 @@ use tokio::{process::Command, time};
 use crate::{
     fixture::*,
     live_imports::{BackgroundCommand, CREATE_ACCOUNTS, DESCRIBE_DATA, IS_BALANCED, TRANSFER},
+    sessions::wait_for_row_count,
 };
 
 const READ_VERSION: &str = "SELECT current_setting('server_version_num')::integer / 10000";
@@ -338,5 +339,33 @@ pub async fn release_the_locks_without_a_switch(major_version: u8) -> TestResult
     assert_contains(&command.wait_for_failure().await, "locks were lost");
     let sql = format!("{READ_VERSION} FROM transfers HAVING count(*) = 2");
     assert_eq!(query_branch(&fixture, "main", &sql).await, major_version.to_string());
+    Ok(())
+}
+
+/// No lock protects large objects. One is created after the command has taken its snapshot of them.
+pub async fn copy_a_commit_that_follows_the_last_snapshot(major_version: u8) -> TestResult {
+    const WAITING_LOCKS: &str = "pg_locks WHERE NOT granted";
+    let sql = format!("{CREATE_ACCOUNTS}; SELECT lo_from_bytea(7, 'early')");
+    let fixture = start_fixture(major_version, &sql).await?;
+    // The command waits for this transaction, which it takes for its own.
+    let writer = fixture.connect(0, "main").await;
+    run_query(&writer, &format!("SET application_name = 'pagefork import'; BEGIN; {TRANSFER}"))
+        .await;
+    let create_late_object = async {
+        wait_for_row_count(&fixture.connect(0, "main").await, WAITING_LOCKS, 1).await;
+        let branches = fixture.admin.list_all_branches(TENANT, false).await.unwrap();
+        let copy = branches.iter().find(|branch| branch.name != "main").unwrap();
+        let blocker = fixture.connect(0, &copy.name).await;
+        run_query(&blocker, "BEGIN READ WRITE; SELECT lo_create(7)").await;
+        run_query(&writer, "COMMIT").await;
+        wait_for_row_count(&fixture.connect(0, &copy.name).await, WAITING_LOCKS, 1).await;
+        run_query(&writer, "SELECT lo_from_bytea(8, 'late')").await;
+        run_query(&blocker, "ROLLBACK").await;
+    };
+    let mut command = create_upgrade_command(&fixture, "main");
+    tokio::join!(run_command(&mut command), create_late_object);
+    assert_eq!(query_branch(&fixture, "main", READ_VERSION).await, "18");
+    let sql = "SELECT encode(lo_get(7) || lo_get(8), 'escape')";
+    assert_eq!(query_branch(&fixture, "main", sql).await, "earlylate");
     Ok(())
 }
