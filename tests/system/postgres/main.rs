@@ -25,6 +25,7 @@ mod full_disks;
 mod idle_instances;
 mod import_properties;
 mod imports;
+mod interruptions;
 mod live_imports;
 mod local_server;
 mod lockouts;
@@ -309,6 +310,11 @@ fn main() -> ExitCode {
         passwords::accept_a_password_through_thirty_forks: [18],
         passwords::keep_passwords_disabled_after_a_restore: [18],
         former_recovery::start_unrecoverable_positions: [15, 18],
+        interruptions::keep_rows_after_failed_start: [15, 18],
+        interruptions::keep_rows_after_a_stop_during_the_start: [15, 18],
+        interruptions::keep_rows_of_a_paused_instance: [15],
+        interruptions::keep_rows_above_the_write_quota: [18],
+        interruptions::keep_rows_after_a_forced_recovery: [18],
         removals::keep_sessions_after_a_refused_removal: [15],
         removals::keep_sessions_after_a_replayed_tenant_deletion: [15],
         removals::keep_commits_after_a_tenant_deletion_during_logins: [15, 18],

@@ -8,10 +8,10 @@ use tokio::time;
 
 use crate::fixture::*;
 
-const CREATE_TABLE: &str = "CREATE TABLE items AS SELECT generate_series(1, 1000) AS id";
+pub const CREATE_TABLE: &str = "CREATE TABLE items AS SELECT generate_series(1, 1000) AS id";
 const COUNT_ROWS: &str = "SELECT count(*) FROM items";
 
-async fn count_rows(fixture: &Fixture, node_index: usize, branch: &str) -> u32 {
+pub async fn count_rows(fixture: &Fixture, node_index: usize, branch: &str) -> u32 {
     let url = fixture.format_url(node_index, branch);
     let connect = async || connect_url(&url, &fixture.token).await;
     run_query(&retry_until_success(connect, TEST_TIMEOUT).await, COUNT_ROWS).await.parse().unwrap()
