@@ -8,7 +8,7 @@ use std::{
     ptr, slice,
 };
 
-use crate::bindings::*;
+use crate::{bindings::*, global::Global};
 
 pub const SUCCESSFUL_COMPLETION: c_int = encode_sqlstate(b"00000");
 pub const FEATURE_NOT_SUPPORTED: c_int = encode_sqlstate(b"0A000");
@@ -191,4 +191,24 @@ pub unsafe fn inspect_function_name<T>(function_id: Oid, inspect: impl Fn(&CStr)
     let result = inspect(CStr::from_ptr(name));
     pfree(name.cast());
     result
+}
+
+/// Defines a hidden setting that is off unless the startup packet sets it.
+pub unsafe fn define_login_flag(
+    name: &'static CStr,
+    description: &'static CStr,
+    value: &'static Global<bool>,
+) {
+    DefineCustomBoolVariable(
+        name.as_ptr(),
+        description.as_ptr(),
+        ptr::null(),
+        value.as_ptr(),
+        false,
+        PGC_BACKEND,
+        GUC_NO_SHOW_ALL as _,
+        None,
+        None,
+        None,
+    );
 }

@@ -16,7 +16,7 @@ use super::{password_origins, verifier_access::CAN_READ_VERIFIERS};
 use crate::{
     bindings::*,
     global::Global,
-    server::{IO_ERROR, encode_sqlstate, get_fixed_columns, raise_error},
+    server::{IO_ERROR, define_login_flag, encode_sqlstate, get_fixed_columns, raise_error},
 };
 
 const VERIFIER_DIRECTORY: &str = "pg_wal/pagefork.verifiers";
@@ -67,18 +67,10 @@ pub unsafe fn define_settings() {
         None,
         None,
     );
-    DefineCustomBoolVariable(
-        c"pagefork.can_read_verifiers".as_ptr(),
-        c"Whether queries can read passwords. It requires the tenant token or the admin token."
-            .as_ptr(),
-        ptr::null(),
-        CAN_READ_VERIFIERS.as_ptr(),
-        false,
-        PGC_BACKEND,
-        GUC_NO_SHOW_ALL as _,
-        None,
-        None,
-        None,
+    define_login_flag(
+        c"pagefork.can_read_verifiers",
+        c"Whether queries can read passwords. It requires the tenant token or the admin token.",
+        &CAN_READ_VERIFIERS,
     );
 }
 

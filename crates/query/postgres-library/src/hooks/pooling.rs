@@ -4,7 +4,7 @@
 use std::{
     ffi::{CStr, c_char},
     mem::MaybeUninit,
-    ptr, slice,
+    slice,
 };
 
 use pagefork_instance_memory::pool_messages::*;
@@ -34,17 +34,10 @@ static LAST_REPORT: Global<Vec<u8>> = Global::new(Vec::new());
 
 /// Only the startup packet can set it, and the proxy's value is its last.
 pub unsafe fn define_setting() {
-    DefineCustomBoolVariable(
-        c"pagefork.pooled".as_ptr(),
-        c"Whether the backend belongs to the node's pooler.".as_ptr(),
-        ptr::null(),
-        IS_POOLED.as_ptr(),
-        false,
-        PGC_BACKEND,
-        GUC_NO_SHOW_ALL as _,
-        None,
-        None,
-        None,
+    define_login_flag(
+        c"pagefork.pooled",
+        c"Whether the backend belongs to the node's pooler.",
+        &IS_POOLED,
     );
 }
 

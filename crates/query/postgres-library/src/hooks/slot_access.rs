@@ -1,10 +1,7 @@
 //! Decides who calls the functions that change replication slots. The server checks only the attribute `REPLICATION`
 //! of `pagefork_reader`, which read tokens share, and which `postgres` can assume on version 15.
 
-use std::{
-    ffi::{CStr, c_int},
-    ptr,
-};
+use std::ffi::{CStr, c_int};
 
 use crate::{bindings::*, global::Global, server::*};
 
@@ -25,17 +22,10 @@ static CAN_USE_SLOTS: Global<bool> = Global::new(false);
 
 /// The node sets it for every client's session. It has an effect only in a read-only one.
 pub unsafe fn define_setting() {
-    DefineCustomBoolVariable(
-        c"pagefork.can_use_slots".as_ptr(),
-        c"Whether a read-only session may use logical replication slots.".as_ptr(),
-        ptr::null(),
-        CAN_USE_SLOTS.as_ptr(),
-        false,
-        PGC_BACKEND,
-        GUC_NO_SHOW_ALL as _,
-        None,
-        None,
-        None,
+    define_login_flag(
+        c"pagefork.can_use_slots",
+        c"Whether a read-only session may use logical replication slots.",
+        &CAN_USE_SLOTS,
     );
 }
 
