@@ -176,6 +176,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Changing the catalog's rules and snapshot](decisions/catalog-versions.md)
 - [Stored fields without a new format version](decisions/stored-extensions.md)
 - [Rolling upgrades](decisions/rolling-upgrades.md)
+- [The checks of release 0.2.0](decisions/release-0.2.0.md)
 - [Profile-guided optimization of the release archive](decisions/release-build.md)
 - [Builds without `.cargo/config.toml`](decisions/cargo-install.md)
 - [The work that followed add4b200](decisions/unreleased-work.md)
