@@ -11,11 +11,15 @@ use std::{
 };
 
 use axum::Json;
-use futures_util::{StreamExt, future::join_all, stream};
+use futures_util::{
+    StreamExt,
+    future::{OptionFuture, join_all},
+    stream,
+};
 use pagefork_api::{ProblemKind, ReplicaProblem, Verification, VerifyOptions};
 use pagefork_membership::Cluster;
 use pagefork_protocol::{
-    cluster::NodeState,
+    cluster::{NodeRole, NodeState},
     retention::{GetRetention, Retention, RetentionSnapshot, SnapshotBuilder},
     verification::{
         ComputeDigests, DigestRange, ListSegments, MAX_RANGES_PER_DIGEST_REQUEST, ReplicaDigests,
@@ -26,7 +30,10 @@ use pagefork_types::{
     Error, ErrorCode, Lsn, NodeId, Result, SegmentIndex, SegmentKey, TenantId, TimelineId, ensure,
     error,
 };
-use tokio::{sync::OnceCell, time::Instant};
+use tokio::{
+    sync::{OnceCell, Semaphore},
+    time::Instant,
+};
 
 use super::{
     error::RestResult,
@@ -34,12 +41,21 @@ use super::{
 };
 
 const MAX_SEGMENTS_PER_RESPONSE: u16 = 1024;
-const MAX_CONCURRENT_SEGMENTS: usize = 8;
-/// After this long, a response starts no more segments.
-const RESPONSE_DURATION: Duration = Duration::from_secs(5);
+/// With three replicas, a storage node has six of the running segments on average, so it is rarely without one.
+const CONCURRENT_SEGMENTS_PER_NODE: usize = 2;
+const MIN_CONCURRENT_SEGMENTS: usize = 8;
+/// Each running segment can hold its tenant's ranges, and has a request at the log.
+const MAX_CONCURRENT_SEGMENTS: usize = 256;
+/// The replicas that one storage node checks at a time. Each check has one disk read in flight.
+const MAX_CHECKS_PER_NODE: usize = 4;
+/// After this long, a response starts no more segments. Nodes become idle while it waits for the running ones.
+const RESPONSE_DURATION: Duration = Duration::from_secs(20);
 
 /// The ranges of a tenant, which its segments in one response share. `None` if the tenant is purged.
 type SharedRanges = OnceCell<Option<Vec<DigestRange>>>;
+
+/// The permits of each storage node's concurrent checks.
+type NodePermits = BTreeMap<NodeId, Semaphore>;
 
 /// Compare the replicas of the next segments, and check their checksums (admin)
 #[utoipa::path(get, path = "/v1/cluster/verify", params(VerifyOptions),
@@ -59,21 +75,42 @@ pub(super) async fn verify_cluster(
     let keys: Vec<_> = segments.iter().map(|segment| segment.key).collect();
 
     let ranges = BTreeMap::from_iter(keys.iter().map(|key| (key.tenant_id, SharedRanges::new())));
-    let deadline = Instant::now() + RESPONSE_DURATION;
-    let mut results = stream::iter(keys.clone())
-        .take(MAX_SEGMENTS_PER_RESPONSE.into())
-        .take_while(|_| std::future::ready(Instant::now() < deadline))
-        .map(|key| verify_segment(cluster, key, &ranges[&key.tenant_id]))
-        .buffered(MAX_CONCURRENT_SEGMENTS);
-    let (mut total, mut next_index) = (Verification::default(), 0);
-    while let Some(result) = results.next().await {
-        total.append_page(result?);
-        next_index += 1;
-    }
+    let permits: NodePermits = (cluster.get_map().nodes.iter())
+        .filter(|node| node.descriptor.role == NodeRole::Storage)
+        .map(|node| (node.id, Semaphore::new(MAX_CHECKS_PER_NODE)))
+        .collect();
+    let verify_key =
+        |key: SegmentKey| verify_segment(cluster, key, &ranges[&key.tenant_id], &permits);
+    let (mut total, next_index) = verify_prefix(&keys, permits.len(), verify_key).await?;
     let next_start =
         keys.get(next_index).copied().or_else(|| find_start_key(cluster, end_tenant_id));
     total.next_cursor = next_start.map(|key| format!("{}-{}", key.tenant_id, key.index));
     Ok(Json(total))
+}
+
+/// Verifies as many of the first `keys` as one response takes. Returns their result and their number.
+///
+/// Segments finish in any order, so a large segment or a slow node delays no other.
+async fn verify_prefix<F: Future<Output = Result<Verification>>>(
+    keys: &[SegmentKey],
+    storage_node_count: usize,
+    verify_key: impl Fn(SegmentKey) -> F,
+) -> Result<(Verification, usize)> {
+    let deadline = Instant::now() + RESPONSE_DURATION;
+    let concurrency = (CONCURRENT_SEGMENTS_PER_NODE * storage_node_count)
+        .clamp(MIN_CONCURRENT_SEGMENTS, MAX_CONCURRENT_SEGMENTS);
+    let mut results = stream::iter(keys.to_vec())
+        .take(MAX_SEGMENTS_PER_RESPONSE.into())
+        .take_while(|_| std::future::ready(Instant::now() < deadline))
+        .map(verify_key)
+        .buffer_unordered(concurrency);
+    let (mut total, mut key_count) = (Verification::default(), 0);
+    while let Some(result) = results.next().await {
+        total.append_page(result?);
+        key_count += 1;
+    }
+    total.problems.sort_by_key(|problem| (problem.tenant_id, problem.segment_index));
+    Ok((total, key_count))
 }
 
 fn parse_cursor(cluster: &Cluster, cursor: &str) -> Result<SegmentKey> {
@@ -133,6 +170,7 @@ async fn verify_segment(
     cluster: &Cluster,
     key: SegmentKey,
     shared_ranges: &SharedRanges,
+    permits: &NodePermits,
 ) -> Result<Verification> {
     let find_placement = async || {
         let mut segments = list_segments(cluster, key, 1).await?.segments;
@@ -147,7 +185,7 @@ async fn verify_segment(
     let requests = placement
         .replicas
         .iter()
-        .map(|&node_id| fetch_digests(cluster, node_id, &placement, ranges));
+        .map(|&node_id| fetch_digests(cluster, node_id, permits.get(&node_id), &placement, ranges));
     let responses = join_all(requests).await;
     let mut result = compare_replicas(&placement, ranges, responses);
     if !result.problems.is_empty() {
@@ -196,13 +234,16 @@ fn list_digest_ranges(snapshot: &RetentionSnapshot) -> Vec<DigestRange> {
     ranges
 }
 
-/// Has no timeout: the RPC client fails a request when its peer stops responding.
+/// Has no timeout: the RPC client fails a request when its peer stops responding. `permits` is `None` for a
+/// node that has joined during the response.
 async fn fetch_digests(
     cluster: &Cluster,
     node_id: NodeId,
+    permits: Option<&Semaphore>,
     placement: &SegmentPlacement,
     ranges: &[DigestRange],
 ) -> Result<ReplicaDigests> {
+    let _permit = OptionFuture::from(permits.map(Semaphore::acquire)).await;
     let state = cluster.get_map().get_node(node_id).map(|node| node.state);
     ensure!(state == Some(NodeState::Healthy), Unavailable, "the node is unreachable or lost");
     let (segment, wait_lsn) = (placement.key, placement.last_write_lsn);
@@ -266,4 +307,41 @@ fn compare_replicas(
     };
     let problems = problems.into_iter().map(describe_problem).collect();
     Verification { segment_count: 1, compared_position_count, problems, next_cursor: None }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    fn create_keys(count: u32) -> Vec<SegmentKey> {
+        let create_key = |index| SegmentKey { tenant_id: TenantId(1), index: SegmentIndex(index) };
+        (0..count).map(create_key).collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn start_segments_for_every_node_and_end_at_a_prefix() {
+        let (started_count, finished_count) = (&Cell::new(0), &Cell::new(0));
+        let verify_key = |key: SegmentKey| async move {
+            assert_eq!(key.index.0 as usize, started_count.replace(started_count.get() + 1));
+            tokio::time::sleep(RESPONSE_DURATION * 2 / 3).await;
+            finished_count.set(finished_count.get() + 1);
+            Ok(Verification { segment_count: 1, ..Verification::default() })
+        };
+        let (total, key_count) = verify_prefix(&create_keys(1000), 48, verify_key).await.unwrap();
+        assert_eq!(key_count, 2 * 48 * CONCURRENT_SEGMENTS_PER_NODE);
+        assert_eq!([started_count.get(), finished_count.get()], [key_count; 2]);
+        assert_eq!(total.segment_count, key_count as u64);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn verify_later_segments_while_the_first_is_running() {
+        let verify_key = |key: SegmentKey| async move {
+            tokio::time::sleep(RESPONSE_DURATION * u32::from(key.index.0 == 0)).await;
+            Ok(Verification::default())
+        };
+        let (_, key_count) = verify_prefix(&create_keys(1000), 3, verify_key).await.unwrap();
+        assert_eq!(key_count, 1000);
+    }
 }
