@@ -32,7 +32,7 @@ const SCAN_INTERVAL: Duration = Duration::from_secs(60);
 /// and the moves that a repair waits behind on a storage node.
 const MAX_CONCURRENT_REPAIRS: usize = 2048;
 const MAX_CONCURRENT_MOVES: usize = 32;
-/// A move that takes longer gives up its slot, and continues after the next scan.
+/// A move that takes longer gives up its slot, and continues after those that are queued.
 const MOVE_TIMEOUT: Duration = Duration::from_secs(120);
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
 /// A storage node that has heartbeats, but does not respond to this leader for this long, counts as lost.
@@ -74,16 +74,19 @@ async fn run_moves(mover: &Mover<'_>, cluster: &Cluster, partition_id: Partition
             queue = mover.list_misplaced_segments().await;
             next_scan_time = Instant::now() + SCAN_INTERVAL;
         }
-        while let Some((key, _)) = queue.pop_front_if(|&mut (_, is_repair)| {
+        while let Some((key, is_repair)) = queue.pop_front_if(|&mut (_, is_repair)| {
             moves.len() < if is_repair { MAX_CONCURRENT_REPAIRS } else { MAX_CONCURRENT_MOVES }
         }) {
             if active_keys.insert(key) {
-                moves.push(mover.move_replicas(key));
+                moves.push(async move { (key, is_repair, mover.move_replicas(key).await) });
             }
         }
         tokio::select! {
             biased;
-            Some(key) = moves.next() => drop(active_keys.remove(&key)),
+            Some((key, is_repair, is_finished)) = moves.next() => {
+                active_keys.remove(&key);
+                queue.extend((!is_finished).then_some((key, is_repair)));
+            }
             () = time::sleep(POLL_INTERVAL) => {}
         }
     }
@@ -157,8 +160,8 @@ impl Mover<'_> {
         changes.into_iter().map(|(is_optional, _, key)| (key, !is_optional)).collect()
     }
 
-    /// Returns `key`.
-    async fn move_replicas(&self, key: SegmentKey) -> SegmentKey {
+    /// Returns `false` after `MOVE_TIMEOUT`.
+    async fn move_replicas(&self, key: SegmentKey) -> bool {
         let deadline = Instant::now() + MOVE_TIMEOUT;
         let mut involved_ids = Vec::new();
         while Instant::now() < deadline
@@ -182,7 +185,7 @@ impl Mover<'_> {
             }
         }
         self.release_cursors(key, &involved_ids);
-        key
+        Instant::now() < deadline
     }
 
     fn get_segment(&self, key: SegmentKey) -> Option<Segment> {

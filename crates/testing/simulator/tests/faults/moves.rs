@@ -5,10 +5,11 @@ use std::time::Duration;
 use pagefork_membership::{ClusterHealth, NodeHealth};
 use pagefork_protocol::cluster::{DrainNode, GetPartitionStatus, NodeRole};
 use pagefork_simulated_platform::{Simulation, run_simulation};
+use pagefork_storage::admin::GetStorageStatistics;
 use tokio::time;
 
 use crate::{
-    cluster::{RECOVERY_TIMEOUT, TestCluster, TestNode},
+    cluster::{POLL_INTERVAL, RECOVERY_TIMEOUT, TestCluster, TestNode},
     tenant::TestTenant,
 };
 
@@ -327,4 +328,39 @@ fn repair_a_small_segment_on_a_node_that_has_refused_a_large_one() {
         time::sleep(RECOVERY_TIMEOUT).await;
         assert_eq!(assess_node(&cluster, old_node).await.replica_count, 1);
     });
+}
+
+/// The copy takes over two minutes, after which a move gives up its slot.
+#[test]
+fn finish_a_slow_move_as_soon_as_its_copy_is_complete() {
+    for job_delay_millis in [4500, 5000, 5500] {
+        run_simulation(0, async |simulation| {
+            let (cluster, mut tenant) = start_with_tenant(&simulation).await;
+            for first_page in (0..1536).step_by(256) {
+                tenant.write_pages(first_page..first_page + 256, 2).await.unwrap();
+            }
+            time::sleep(RECOVERY_TIMEOUT).await;
+            let old_node = &cluster.storage_nodes[0];
+            let target = create_successor(&simulation, old_node, 3);
+            join_cluster(&cluster, &target).await;
+            let job_delay = Duration::from_millis(job_delay_millis);
+            target.host.set_job_delay(job_delay..=job_delay);
+            drain_node(&cluster, old_node).await;
+            let start_time = time::Instant::now();
+            let map = cluster.cluster.get_map();
+            let target_id = map.find_node(&target.config.descriptor.address).unwrap().id;
+            let count_copies = async || {
+                let statistics = cluster.cluster.send_to_node(target_id, &GetStorageStatistics);
+                statistics.await.unwrap().repair_count
+            };
+            while count_copies().await == 0 {
+                time::sleep(POLL_INTERVAL).await;
+            }
+            let copy_duration = start_time.elapsed();
+            assert!(copy_duration > Duration::from_secs(120), "copy_duration={copy_duration:?}");
+            time::sleep(Duration::from_secs(5)).await;
+            let replica_count = assess_node(&cluster, old_node).await.replica_count;
+            assert_eq!(replica_count, 0, "copy_duration={copy_duration:?}");
+        });
+    }
 }
