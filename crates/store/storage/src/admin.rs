@@ -65,12 +65,22 @@ impl Node {
                 "Queued or running merges and scans",
                 statistics.pending_job_count,
             ),
+            (
+                "storage_bulk_limit_bytes_per_second",
+                "The limit that slow reads have put on bulk work, or 0 if there is none",
+                self.scheduler.get_bulk_limit().unwrap_or(0),
+            ),
         ];
         let counters = [
             ("storage_served_pages", "Pages in successful reads", statistics.page_read_count),
             ("storage_disk_reads", "Disk reads for pages", statistics.store.disk_read_count),
             ("storage_ingested_bytes", "Page bytes of applied records", statistics.ingested_bytes),
             ("storage_written_bytes", "Bytes written to the disk", statistics.store.written_bytes),
+            (
+                "storage_bulk_slowdowns",
+                "Reductions of the limit on bulk work",
+                statistics.congestion_count,
+            ),
             ("storage_repairs", "Segments copied from a peer", statistics.repair_count),
         ];
         let gauges = gauges.map(|(name, help, value)| Sample::from_gauge(name, help, value));

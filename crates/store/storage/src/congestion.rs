@@ -3,7 +3,7 @@
 //! A node does not know its disk's limits, and a cloud volume that is throttled delays every request
 //! alike. So the rate has no limit until light tenants' reads are slow. It then drops below the
 //! throughput at that time, and recovers along a cubic curve: quickly at first, slowly around that
-//! throughput, and without bound later.
+//! throughput, and without bound later. Slow reads count if they exceed the [`LatencyNoise`], or if no fast one follows them.
 //!
 //! Invariant: the rate is never below `min_bulk_bytes_per_second`, so bulk work does not starve.
 
@@ -14,7 +14,7 @@ use pagefork_types::TenantId;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
-use crate::{StorageConfig, pacer::BURST_DURATION};
+use crate::{StorageConfig, latency_noise::LatencyNoise, pacer::BURST_DURATION};
 
 /// The cost of one disk operation, as the bytes that a typical volume transfers in the same time.
 pub(crate) const OPERATION_COST_BYTES: u64 = 32 << 10;
@@ -27,6 +27,8 @@ const MIN_SLOW_READ_COUNT: u32 = 2;
 const SLOW_READ_DIVISOR: u32 = 50;
 /// The peak throughput decays by this factor in each interval.
 const PEAK_DECAY: f64 = 0.9;
+/// The disk is idle while its peak load is at most the minimum rate divided by this.
+const IDLE_RATE_DIVISOR: u64 = 4;
 const RATE_REDUCTION: f64 = 0.25;
 /// Bulk work pauses for this long at a reduction, so that the disk's queue empties.
 const DRAIN_DURATION: Duration = Duration::from_millis(30);
@@ -56,6 +58,13 @@ pub(crate) struct CongestionControl {
     /// Of bulk work. The last interval has half of the weight.
     average_bytes_per_second: f64,
     peak_bytes_per_second: f64,
+    /// The cost of heavy tenants' small reads in this interval.
+    heavy_read_bytes: u64,
+    /// Like `peak_bytes_per_second`, with the cost of those reads.
+    peak_load_bytes_per_second: f64,
+    noise: LatencyNoise,
+    /// When the first of the consecutive slow reads of light tenants ended.
+    first_slow_time: Option<Instant>,
     limit: Option<RateLimit>,
     /// When a read last ended so fast that it would not have been slow in a queue of full depth.
     fast_read_time: Option<Instant>,
@@ -75,6 +84,10 @@ impl CongestionControl {
             bulk_bytes: 0,
             average_bytes_per_second: 0.0,
             peak_bytes_per_second: 0.0,
+            heavy_read_bytes: 0,
+            peak_load_bytes_per_second: 0.0,
+            noise: LatencyNoise::default(),
+            first_slow_time: None,
             limit: None,
             fast_read_time: None,
             congestion_count: 0,
@@ -88,6 +101,12 @@ impl CongestionControl {
         if self.limit.is_some() && is_saturated { QUEUE_REDUCTION_FACTOR.into() } else { 1 }
     }
 
+    /// Returns the limit on bulk work in bytes per second, if it has one.
+    pub fn get_rate_limit(&mut self, now: Instant) -> Option<u64> {
+        self.advance_interval(now);
+        self.limit.as_ref().map(|_| self.compute_rate(now) as u64)
+    }
+
     /// Records concurrent disk reads of a small page read, which began at `start`.
     pub fn record_reads(&mut self, tenant_id: TenantId, count: u64, start: Instant, now: Instant) {
         self.advance_interval(now);
@@ -95,16 +114,24 @@ impl CongestionControl {
             self.fast_read_time = Some(now);
         }
         if self.add_cost(tenant_id, count * OPERATION_COST_BYTES) > MAX_LIGHT_COST_BYTES {
+            self.heavy_read_bytes += count * OPERATION_COST_BYTES;
             return;
         }
         self.read_count += 1;
         // A read that began just after the last reduction says nothing about the current rate.
         let is_current = |limit: &RateLimit| start >= limit.congestion_time + INTERVAL;
-        if now - start > self.slow_read_duration && self.limit.as_ref().is_none_or(is_current) {
+        let is_slow = now - start > self.slow_read_duration;
+        self.first_slow_time = is_slow.then(|| self.first_slow_time.unwrap_or(now));
+        if is_slow && self.limit.as_ref().is_none_or(is_current) {
             self.slow_read_count += 1;
             let read_count = self.read_count.max(self.previous_read_count);
             if self.slow_read_count >= MIN_SLOW_READ_COUNT.max(read_count / SLOW_READ_DIVISOR) {
-                self.reduce_rate(now);
+                self.noise.mark_interval_slow();
+                // A stall delays only the reads that began before its end.
+                let is_sustained = self.first_slow_time.is_some_and(|time| start >= time);
+                if is_sustained || self.noise.is_exceeded() {
+                    self.reduce_rate(now);
+                }
             }
         }
     }
@@ -155,6 +182,13 @@ impl CongestionControl {
         self.average_bytes_per_second = self.average_bytes_per_second.midpoint(bytes_per_second);
         let decay = PEAK_DECAY.powi(duration.div_duration_f64(INTERVAL) as i32);
         self.peak_bytes_per_second = bytes_per_second.max(decay * self.peak_bytes_per_second);
+        let load_bytes = self.bulk_bytes + std::mem::take(&mut self.heavy_read_bytes);
+        self.peak_load_bytes_per_second = (load_bytes as f64 / duration.as_secs_f64())
+            .max(decay * self.peak_load_bytes_per_second);
+        if self.read_count >= MIN_SLOW_READ_COUNT {
+            let max_idle_rate = self.min_bytes_per_second / IDLE_RATE_DIVISOR;
+            self.noise.finish_interval(self.peak_load_bytes_per_second <= max_idle_rate as f64);
+        }
         self.limit.take_if(|limit| now - limit.congestion_time >= LIMIT_DURATION);
         let rate = self.compute_rate(now);
         if let Some(limit) = &mut self.limit {
@@ -180,6 +214,9 @@ impl CongestionControl {
 
 #[cfg(test)]
 mod tests {
+    use pagefork_simulated_platform::SeededRandom;
+    use rand::{RngExt, SeedableRng};
+
     use super::*;
 
     const STEP_BYTES: u64 = 512 << 10;
@@ -187,16 +224,30 @@ mod tests {
     const TICK: Duration = Duration::from_millis(1);
     const RUN_SECONDS: u32 = 120;
 
+    const IDLE_SECONDS: u32 = 30;
+    const STALL_TICKS: u32 = 15;
+
+    fn run_on_capped_disk(disk_bytes_per_second: u64, reader_count: u64) -> (f64, f64) {
+        run_with_stalls(disk_bytes_per_second, reader_count, 0.0)
+    }
+
     /// Runs bulk steps without pause, and one read per tick, on a disk that serves them in order
     /// once its burst is used. Returns the fraction of the disk that is used, and of slow reads.
-    fn run_on_capped_disk(disk_bytes_per_second: u64, reader_count: u64) -> (f64, f64) {
+    ///
+    /// The steps begin after `IDLE_SECONDS`. Stalls delay reads throughout, and the result does not count those.
+    fn run_with_stalls(
+        disk_bytes_per_second: u64,
+        reader_count: u64,
+        stalls_per_second: f64,
+    ) -> (f64, f64) {
         let (config, start) = (StorageConfig::default(), Instant::now());
         let mut control = CongestionControl::new(&config, start);
         let mut disk = TokenBucket::new(disk_bytes_per_second, Duration::from_millis(20), start);
         // The time of each step's next event, and whether that is its completion.
-        let mut steps = [(start, false); STEP_COUNT];
+        let mut steps = [(start + Duration::from_secs(IDLE_SECONDS.into()), false); STEP_COUNT];
+        let (mut random, mut stall_end_tick) = (SeededRandom::seed_from_u64(1), 0);
         let (mut bulk_bytes, mut slow_read_count, tick_count) = (0, 0, RUN_SECONDS * 1000);
-        for tick in 0..tick_count {
+        for tick in 0..IDLE_SECONDS * 1000 + tick_count {
             let now = start + TICK * tick;
             for (time, is_running) in &mut steps {
                 if *time <= now && std::mem::take(is_running) {
@@ -209,7 +260,11 @@ mod tests {
             }
             let (tenant_id, delay) =
                 (TenantId(u64::from(tick) % reader_count), disk.get_delay(now));
-            control.record_reads(tenant_id, 1, now - delay, now);
+            if random.random_bool(stalls_per_second * TICK.as_secs_f64()) {
+                stall_end_tick = tick + STALL_TICKS;
+            }
+            let stall_delay = TICK * stall_end_tick.saturating_sub(tick);
+            control.record_reads(tenant_id, 1, now - delay.max(stall_delay), now);
             slow_read_count += u32::from(delay > config.slow_read_duration);
         }
         let disk_bytes = disk_bytes_per_second * u64::from(RUN_SECONDS);
@@ -221,6 +276,17 @@ mod tests {
         for disk_bytes_per_second in [100 << 20, 250 << 20] {
             let (utilization, slow_ratio) = run_on_capped_disk(disk_bytes_per_second, 1000);
             assert!(utilization > 0.75 && slow_ratio < 0.01, "{utilization} and {slow_ratio}");
+        }
+    }
+
+    #[test]
+    fn use_a_capped_disk_despite_stalls_that_bulk_work_does_not_cause() {
+        for disk_bytes_per_second in [100 << 20, 200 << 20] {
+            for stalls_per_second in [0.1, 0.3, 1.0, 3.0] {
+                let (utilization, slow_ratio) =
+                    run_with_stalls(disk_bytes_per_second, 1000, stalls_per_second);
+                assert!(utilization > 0.6 && slow_ratio < 0.03, "{utilization} and {slow_ratio}");
+            }
         }
     }
 

@@ -18,6 +18,7 @@ mod export;
 mod flush;
 mod ingest;
 mod jobs;
+mod latency_noise;
 mod load_report;
 mod node;
 mod pacer;

@@ -102,6 +102,11 @@ impl WorkScheduler {
         self.congestion.lock().congestion_count
     }
 
+    /// Returns the current limit on bulk work in bytes per second, if it has one.
+    pub fn get_bulk_limit(&self) -> Option<u64> {
+        self.congestion.lock().get_rate_limit(Instant::now())
+    }
+
     /// Runs `reads`, which makes `read_count` concurrent disk reads for a small page read. Fails with
     /// `Unavailable` if the tenant has too many waiting.
     pub async fn run_disk_reads<T>(
