@@ -22,10 +22,12 @@ const ENTRY_BYTES: u64 = 20;
 const HEADER_BYTES: u64 = 7;
 
 /// One layer's share of the garbage that a merge of the whole segment would remove.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct GarbageEstimate {
     pub size_bytes: u64,
     pub garbage_bytes: u64,
+    /// The part of `garbage_bytes` on deleted timelines that a merge removes without the newer layers too.
+    pub independent_bytes: u64,
 }
 
 pub struct GarbageScan {
@@ -51,7 +53,10 @@ impl GarbageScan {
         let layers: Vec<_> =
             stack.layers.iter().take_while(|layer| layer.as_file().is_some()).cloned().collect();
         let estimates = (layers.iter())
-            .map(|layer| GarbageEstimate { size_bytes: layer.get_size_bytes(), garbage_bytes: 0 })
+            .map(|layer| GarbageEstimate {
+                size_bytes: layer.get_size_bytes(),
+                ..Default::default()
+            })
             .collect();
         let (files, history) = (segment.files.clone(), PageHistory::default());
         Self {
@@ -185,14 +190,19 @@ fn add_page_garbage(
             let RunContent::File(entry) = &run.content else { continue };
             let last_lsn = Lsn(run.key.lsn.0.saturating_add(entry.lsn_span));
             let mut next_lsn = runs.get(index + 1).map_or(Lsn::MAX, |next_run| next_run.key.lsn);
-            let garbage_bytes = &mut estimates[run.layer_index].garbage_bytes;
+            let GarbageEstimate { garbage_bytes, independent_bytes, .. } =
+                &mut estimates[run.layer_index];
             let initial_bytes = *garbage_bytes + ambiguous_bytes;
             if !dependencies.is_needed(&rule, run.key.lsn..last_lsn, &history.masks) {
                 let lifetime = get_lifetime(last_lsn, next_lsn);
                 *garbage_bytes += if dependencies.is_needed(&rule, lifetime, &history.masks) {
                     u64::from(entry.trailing_bytes)
                 } else {
-                    u64::from(entry.block.length) + ENTRY_BYTES
+                    let run_bytes = u64::from(entry.block.length) + ENTRY_BYTES;
+                    if !rule.is_needed(run.key.lsn..Lsn::MAX, &[]) {
+                        *independent_bytes += run_bytes;
+                    }
+                    run_bytes
                 };
             } else if rule.retains_all_from(run.key.lsn) {
                 dependencies.add_run_start(timeline_id, run.key.lsn);

@@ -159,6 +159,31 @@ impl RetentionRules {
         self.timelines.len() + self.index.points.len()
     }
 
+    /// Returns whether `earlier` retains every position that these rules do, so that a merge under `earlier` has
+    /// dropped nothing that they need. That holds for two snapshots of one history, but not after the log has lost entries.
+    pub fn is_successor_of(&self, earlier: &Self) -> bool {
+        let was_retained = |position @ (id, lsn): Position| {
+            let rule = earlier.get_rule(id);
+            // The LSNs up to a timeline's ID equal its fork point.
+            (rule.is_live() && (rule.retains_all_from(lsn) || lsn.0 <= id.0))
+                || earlier.is_point(position)
+        };
+        let is_covered = |RetainedTimeline { link, retained_from }| {
+            if link.id.0 > earlier.lsn.0 {
+                return link.parent_id.is_none_or(|id| was_retained((id, link.fork_lsn)));
+            }
+            earlier.timelines.get_timeline(link.id).is_some_and(|timeline| {
+                let min_lsn = timeline.retained_from;
+                timeline.link == link
+                    && retained_from.is_none_or(|lsn| min_lsn.is_some_and(|min_lsn| min_lsn <= lsn))
+            })
+        };
+        self.version >= earlier.version
+            && self.lsn >= earlier.lsn
+            && self.timelines.iter().all(is_covered)
+            && self.index.points.iter().copied().all(was_retained)
+    }
+
     pub fn get_link(&self, id: TimelineId) -> Option<TimelineLink> {
         Some(self.timelines.get_timeline(id)?.link)
     }

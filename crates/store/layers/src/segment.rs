@@ -310,6 +310,11 @@ impl Segment {
         self.state.read().stack.get_collected_set_bytes()
     }
 
+    /// Returns the pages of the small reads that preferred this replica. Each flush forgets a part of them.
+    pub fn count_recent_page_reads(&self) -> u64 {
+        self.read_page_count.load(Ordering::Relaxed) as u64
+    }
+
     /// Returns the number of layers below the first in-memory layer.
     pub fn count_leading_file_layers(&self) -> usize {
         self.state.read().stack.layers.iter().map_while(Layer::as_file).count()

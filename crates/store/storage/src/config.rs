@@ -29,7 +29,9 @@ pub struct StorageConfig {
 
     /// A merge of similar layers needs at least this many.
     pub min_merge_layers: usize,
-    /// A segment with more layers is merged even if their sizes are dissimilar, and its flushes are
+    /// Similar layers are merged up to this total size even if no read benefits.
+    pub cheap_merge_bytes: u64,
+    /// A segment with more layers is merged whatever their sizes and its reads, and its flushes are
     /// delayed.
     pub max_layers: usize,
     /// Shared by compaction, garbage collection and relocation. Counts reads and writes.
@@ -82,7 +84,8 @@ impl Default for StorageConfig {
             small_rewrite_bytes: 4 << 20,
             flush_bytes_per_second: 512 << 20,
             min_merge_layers: 4,
-            max_layers: 10,
+            cheap_merge_bytes: 8 << 20,
+            max_layers: 16,
             compaction_bytes_per_second: 256 << 20,
             sweep_interval: Duration::from_secs(10),
             max_garbage_ratio: 0.2,

@@ -95,6 +95,7 @@ pub fn create_storage_config(scenario: &Scenario, random: &mut SeededRandom) -> 
         flush_age: choose_duration(&[200, 1000, 4000], random),
         small_rewrite_bytes: unit_bytes * choose_value(&[1, 8], random),
         min_merge_layers: choose_value(&[2, 4], random),
+        cheap_merge_bytes: 2 * unit_bytes,
         max_layers: choose_value(&[4, 10], random),
         sweep_interval: choose_duration(&scenario.sweep_intervals_millis, random),
         idle_duration: Duration::from_secs(5),

@@ -52,6 +52,8 @@ struct ModelTest {
     recovery_count: u64,
     /// The probability that a commit has one more discard.
     discard_probability: f64,
+    /// Makes detached merges end below the newest file layer.
+    merges_ranges: bool,
 }
 
 impl ModelTest {
@@ -95,6 +97,7 @@ impl ModelTest {
             has_lost_deletions: false,
             recovery_count: 0,
             discard_probability: 0.1,
+            merges_ranges: false,
         }
     }
 
@@ -298,8 +301,11 @@ impl ModelTest {
             let is_collecting = self.random.random_bool(0.9);
             if self.merges.len() < 3 && self.random.random_bool(0.3) {
                 let (store, key) = (self.replica.store.clone(), segment.key);
+                let layer_count =
+                    if self.merges_ranges { self.random.random_range(1..4) } else { 1000 };
+                let indexes = layer_index / 2..layer_index / 2 + layer_count;
                 let merge =
-                    DetachedMerge::new(store, segment, layer_index / 2, rules, is_collecting);
+                    DetachedMerge::from_range(store, segment, indexes, rules, is_collecting);
                 self.merges.extend(merge.map(|merge| (key, merge)));
                 continue;
             }
@@ -608,6 +614,15 @@ fn match_model_while_the_bases_of_deltas_stay() {
 }
 
 #[test]
+fn match_model_while_merges_leave_out_newer_layers() {
+    run_seeds(80, |seed| {
+        let discard_probability = if seed % 3 == 0 { 0.5 } else { 0.1 };
+        let test = ModelTest::new(seed, seed % 10 == 9);
+        run_model_test(ModelTest { merges_ranges: true, discard_probability, ..test })
+    });
+}
+
+#[test]
 fn expect_failure_collection_leaves_garbage_beside_kept_bases() {
     for (seed, expected_text) in
         [(1046, "the sweep would collect"), (1312, "the sweep would miss garbage")]
@@ -657,4 +672,48 @@ fn detect_each_broken_collection_rule() {
         });
         assert!(is_detected, "{fault:?} was not detected");
     }
+}
+
+/// Returns whether the later snapshot is a successor of the earlier one, which has `lost_count` changes that the log then loses.
+fn check_successor(seed: u64, lost_count: usize) -> bool {
+    let mut test = ModelTest::new(seed, false);
+    (0..100).for_each(|_| test.change_tenant());
+    let mut earlier = test.model.clone();
+    for _ in 0..lost_count {
+        let id = *earlier.list_live_timelines().choose(&mut test.random).unwrap();
+        match earlier.leases.iter().choose(&mut test.random).filter(|_| seed.is_multiple_of(3)) {
+            Some(&lease) => earlier.set_lease(lease, false),
+            None => earlier.set_retained_from(id, (seed % 3 == 1).then(|| earlier.get_head(id).1)),
+        }
+    }
+    (0..test.random.random_range(0..60)).for_each(|_| test.change_tenant());
+    let earlier_snapshot = RetentionSnapshot { version: 0, ..earlier.create_snapshot() };
+    let earlier_lsn = earlier_snapshot.lsn;
+    let live_timelines = earlier_snapshot.timelines.iter().filter(|it| it.retained_from.is_some());
+    let fork_points =
+        Vec::from_iter(live_timelines.map(|it| (it.link.parent_id, it.link.fork_lsn)));
+    let rules = test.replica.create_rules(test.model.create_snapshot());
+    if !rules.is_successor_of(&test.replica.create_rules(earlier_snapshot)) {
+        return false;
+    }
+    for id in test.model.list_timelines().into_iter().filter(|id| id.0 <= earlier_lsn.0) {
+        for (_, lsn) in test.model.list_positions(id) {
+            if !test.model.is_retained((id, lsn)) {
+                continue;
+            }
+            let earlier_position = (id, lsn.min(earlier.get_head(id).1));
+            assert!(
+                earlier.is_retained(earlier_position) || fork_points.contains(&(Some(id), lsn)),
+                "seed={seed} timeline_id={id} lsn={lsn}"
+            );
+        }
+    }
+    true
+}
+
+#[test]
+fn accept_a_successor_only_if_it_retains_no_additional_position() {
+    (0..500).for_each(|seed| assert!(check_successor(seed, 0), "seed={seed}"));
+    let successor_count = (0..2000).filter(|&seed| check_successor(seed, 1)).count();
+    assert!((1..2000).contains(&successor_count), "successor_count={successor_count}");
 }

@@ -7,7 +7,7 @@ mod queue;
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use pagefork_layers::{DetachedMerge, Segment};
+use pagefork_layers::{DetachedMerge, RetentionRules, Segment};
 use pagefork_scheduler::{PermitRequest, Priority};
 use pagefork_types::{Error, ErrorCode, Result, SegmentKey, TenantId};
 use tokio::time;
@@ -50,7 +50,8 @@ impl Node {
         while sizes.get(floor..)?.iter().sum::<u64>() >= limit_bytes {
             floor += 1;
         }
-        let index = floor + choose_compaction(sizes.get(floor..)?, &self.config)?;
+        let page_read_count = segment.count_recent_page_reads();
+        let index = floor + choose_compaction(sizes.get(floor..)?, page_read_count, &self.config)?;
         let size_bytes = sizes[index..].iter().sum();
         (!self.is_damaged(key)).then_some(RewritePlan { key, merge_from: Some(index), size_bytes })
     }
@@ -99,7 +100,8 @@ impl Node {
         let (kind, space_use, plan) = match job {
             SegmentJob::Compaction => {
                 self.find_disjoint_layers(&segment).await?;
-                (RewriteKind::Compaction, SpaceUse::Compaction, plan_compaction())
+                let plan = plan_compaction().map(|plan| (plan, usize::MAX));
+                (RewriteKind::Compaction, SpaceUse::Compaction, plan)
             }
             SegmentJob::Collection => {
                 if queue.is_collection_postponed(key, self.ledger.get_available_bytes()) {
@@ -112,7 +114,7 @@ impl Node {
                 )
             }
         };
-        let Some(plan) = plan else { return Ok(()) };
+        let Some((plan, end_index)) = plan else { return Ok(()) };
         if plan.merge_from.is_none() {
             return self.run_plans(kind, vec![plan], BTreeSet::new()).await;
         }
@@ -122,7 +124,7 @@ impl Node {
         {
             layer_plan = self.plan_layer_collection(&segment).await;
         }
-        let plan = layer_plan.unwrap_or(plan);
+        let (plan, end_index) = layer_plan.unwrap_or((plan, end_index));
         let request = PermitRequest::new(tenant_id, Priority::Low, plan.size_bytes);
         let slot = self.compaction_queue.merge_slots.acquire_permit(request).await?;
         self.refresh_retention([tenant_id].into_iter()).await;
@@ -140,7 +142,7 @@ impl Node {
         let (rules, is_collecting) = self.choose_rules(kind, &plan);
         let is_free = index >= segment.get_merge_floor();
         let image_budget_bytes = self.compute_image_budget(kind, &segment, 1);
-        let indexes = index..if layer_plan.is_some() { index + 1 } else { usize::MAX };
+        let (indexes, initial_rules) = (index..end_index, rules.clone());
         let create_merge = || {
             DetachedMerge::from_range(self.store.clone(), segment, indexes, rules, is_collecting)
         };
@@ -163,9 +165,10 @@ impl Node {
         };
         let Some(guard) = self.lock_segment(key).await else { return Ok(()) };
         // A log that has lost a purge, with or without a forced recovery, has begun a new term.
-        if let Some(nonce) = &initial_nonce
-            && self.retention.get_term_nonce(tenant_id).is_none_or(|it| !Arc::ptr_eq(nonce, &it))
-        {
+        let has_new_term = initial_nonce.as_ref().is_some_and(|nonce| {
+            self.retention.get_term_nonce(tenant_id).is_none_or(|it| !Arc::ptr_eq(nonce, &it))
+        });
+        if has_new_term && !self.has_successor_rules(key, initial_rules).await {
             drop((guard, merged_layers));
             self.release_resources().await;
             return Ok(());
@@ -173,10 +176,22 @@ impl Node {
         let size_bytes = guard.get_summary().memory_bytes;
         let plan = RewritePlan { key, merge_from: None, size_bytes };
         let mut request = self.create_rewrite_request(RewriteKind::Flush, guard, &plan, 1);
-        merged_layers.may_span_recovery = initial_nonce.is_none();
+        merged_layers.may_span_recovery = initial_nonce.is_none() || has_new_term;
         request.merged_layers = Some(merged_layers);
         let tenant_id = Some(tenant_id).filter(|_| self.is_large_rewrite(&plan));
         self.run_rewrite(kind, tenant_id, vec![request], Arc::default()).await
+    }
+
+    /// Returns whether the segment's current rules retain no position that `initial_rules` did not.
+    async fn has_successor_rules(
+        &self,
+        key: SegmentKey,
+        initial_rules: Option<Arc<RetentionRules>>,
+    ) -> bool {
+        let Some((initial_rules, rules)) = initial_rules.zip(self.get_retention_rules(key)) else {
+            return false;
+        };
+        self.environment.run_blocking(move || rules.is_successor_of(&initial_rules)).await
     }
 
     async fn find_disjoint_layers(&self, segment: &Arc<Segment>) -> Result<()> {

@@ -73,7 +73,7 @@ impl Node {
         let mut small_plans = Vec::new();
         for segment in self.remove_purged_segments(segments.to_vec()).await? {
             if segment.get_summary().file_bytes < self.config.small_rewrite_bytes {
-                small_plans.extend(self.plan_collection(&segment).await);
+                small_plans.extend(self.plan_collection(&segment).await.map(|(plan, _)| plan));
             } else if self.find_unchecked_state(&segment).is_some() {
                 self.compaction_queue.add_job(segment.key, SegmentJob::Collection);
             }
@@ -151,8 +151,8 @@ impl Node {
         })
     }
 
-    /// Scans the segment's indexes, unless it is being merged.
-    pub async fn plan_collection(&self, segment: &Segment) -> Option<RewritePlan> {
+    /// Scans the segment's indexes, unless it is being merged. Returns the plan, and the index at which its layers end.
+    pub async fn plan_collection(&self, segment: &Segment) -> Option<(RewritePlan, usize)> {
         let key = segment.key;
         let (rules, state) =
             self.find_unchecked_state(segment).filter(|_| segment.get_merge_floor() == 0)?;
@@ -178,12 +178,11 @@ impl Node {
             let is_erasing = is_deep && std::mem::take(&mut swept.is_erasure_due);
             scan.get_purged_layer_index().filter(|_| is_erasing)
         };
-        let Some(index) =
-            choose_collection(estimates, max_garbage_ratio).into_iter().chain(purged_index).min()
-        else {
+        let range = choose_collection(estimates, max_garbage_ratio);
+        let Some(index) = range.iter().map(|range| range.start).chain(purged_index).min() else {
             if segment.has_outdated_collected_set(&rules) {
                 let size_bytes = segment.get_summary().memory_bytes;
-                return Some(RewritePlan { key, merge_from: None, size_bytes });
+                return Some((RewritePlan { key, merge_from: None, size_bytes }, usize::MAX));
             }
             let live_bytes =
                 estimates.iter().map(|layer| layer.size_bytes.saturating_sub(layer.garbage_bytes));
@@ -207,18 +206,24 @@ impl Node {
             return None;
         };
         self.swept_segments.by_key.lock().get_mut(&key)?.last_scan = None;
-        let size_bytes = estimates[index..].iter().map(|layer| layer.size_bytes).sum();
-        Some(RewritePlan { key, merge_from: Some(index), size_bytes })
+        // An erasure and the rewrite of a small segment take all newer layers.
+        let is_large = segment.get_summary().file_bytes >= self.config.small_rewrite_bytes;
+        let end_index = (range.map(|range| range.end))
+            .filter(|&end_index| end_index < estimates.len() && is_large && purged_index.is_none())
+            .unwrap_or(usize::MAX);
+        let layers = estimates.iter().take(end_index).skip(index);
+        let size_bytes = layers.map(|layer| layer.size_bytes).sum();
+        Some((RewritePlan { key, merge_from: Some(index), size_bytes }, end_index))
     }
 
     /// Chooses the layer that frees the most if it is collected alone, among those whose output fits on the disk.
-    pub async fn plan_layer_collection(&self, segment: &Segment) -> Option<RewritePlan> {
+    pub async fn plan_layer_collection(&self, segment: &Segment) -> Option<(RewritePlan, usize)> {
         let (key, mut candidates) = (segment.key, Vec::new());
         let rules = self.get_retention_rules(key)?;
         for index in 0.. {
             let Some(scan) = GarbageScan::from_layer(segment, rules.clone(), index) else { break };
             let scan = self.run_job(&self.scan_pacer, Some(key.tenant_id), scan).await;
-            let GarbageEstimate { size_bytes, garbage_bytes } =
+            let GarbageEstimate { size_bytes, garbage_bytes, .. } =
                 scan.inspect_err(|error| self.report_error(key, error)).ok()?.get_estimates()[0];
             let min_ratio = self.config.max_garbage_ratio / IDLE_GARBAGE_DIVISOR;
             if garbage_bytes as f64 > min_ratio * size_bytes as f64
@@ -229,7 +234,7 @@ impl Node {
             }
         }
         let (_, index, size_bytes) = candidates.into_iter().max()?;
-        Some(RewritePlan { key, merge_from: Some(index), size_bytes })
+        Some((RewritePlan { key, merge_from: Some(index), size_bytes }, index + 1))
     }
 
     /// Removes those of `segments`, which are in key order, whose tenant is purged. Returns the others.

@@ -203,6 +203,7 @@ impl TestCluster {
             store: StoreOptions { step_bytes: 16 << 10, ..StoreOptions::default() },
             flush_age: Duration::from_secs(1),
             small_rewrite_bytes: 64 << 10,
+            max_layers: 10,
             sweep_interval: Duration::from_secs(1),
             idle_duration: Duration::from_secs(3),
             ..StorageConfig::default()

@@ -240,6 +240,61 @@ fn discard_a_collection_during_which_the_log_has_lost_a_purge() {
 }
 
 #[test]
+fn install_a_collection_during_which_the_log_leader_changes_repeatedly() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, |config| {
+            (config.min_merge_layers, config.compaction_bytes_per_second) = (usize::MAX, 128 << 10);
+        })
+        .await;
+        write_layer(&cluster, 0, PAGES_PER_LAYER).await;
+        write_layer(&cluster, 0, PAGES_PER_LAYER).await;
+        let initial_bytes = cluster.get_statistics(0).await.store.live_bytes;
+        wait_until("the garbage is freed", async || {
+            let head = cluster.overwrite_pages(0, 0..1);
+            cluster.get_tenant(0).fork_timeline(head);
+            cluster.get_tenant(0).set_retained_from(ROOT_TIMELINE_ID, Some(head.1));
+            cluster.log.lock().term_nonce += 1;
+            cluster.deliver_records(0, 0).await;
+            cluster.wait_until_durable(0, 0).await;
+            time::sleep(Duration::from_millis(500)).await;
+            cluster.get_statistics(0).await.store.live_bytes < initial_bytes
+        })
+        .await;
+        cluster.check_retained_positions(0, 0).await;
+    });
+}
+
+#[test]
+fn collect_deleted_forks_without_rewriting_the_layers_of_newer_ones() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, |config| config.cheap_merge_bytes = 0).await;
+        let mut fork_ids = Vec::new();
+        for seed in 0..INITIAL_LAYER_COUNT {
+            {
+                let mut model = cluster.get_tenant(0);
+                let (head, pages) = (model.get_head(ROOT_TIMELINE_ID), generate_pages(seed, 0..64));
+                let id = *fork_ids.push_mut(model.fork_timeline(head));
+                model.apply_commit(id, ModelCommit { pages, ..ModelCommit::default() });
+            }
+            cluster.deliver_records(0, 0).await;
+            cluster.wait_until_durable(0, 0).await;
+        }
+        let initial_statistics = cluster.get_statistics(0).await.store;
+        assert_eq!(initial_statistics.layer_count, INITIAL_LAYER_COUNT);
+        fork_ids[1..4].iter().for_each(|&id| cluster.get_tenant(0).set_retained_from(id, None));
+        wait_until("the garbage is freed", async || {
+            cluster.measure_disk_bytes(0) < initial_statistics.live_bytes * 3 / 4
+        })
+        .await;
+        let statistics = cluster.get_statistics(0).await.store;
+        let written_bytes = statistics.written_bytes - initial_statistics.written_bytes;
+        assert!(written_bytes < 32 << 10, "written_bytes={written_bytes}");
+        cluster.restart_node(0).await;
+        cluster.check_retained_positions(0, 0).await;
+    });
+}
+
+#[test]
 fn merge_only_the_layers_that_share_pages_or_exceed_the_limit() {
     const DISJOINT_LAYER_COUNT: u32 = 14;
     const LAYER_PAGE_COUNT: u32 = 16;
