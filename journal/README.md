@@ -229,6 +229,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [The independent audit](measurements/audit.md)
 - [An audit of forwarded writes, leader handovers and file requests together](measurements/audit-of-new-paths.md)
 - [An audit of writes in events, early staging, the pooler, pinned forks and upgrades](measurements/audit-of-pooling-and-upgrades.md)
+- [The audit of 0.2.0](measurements/audit-of-0.2.0.md)
 - [A review of the tests that changed after add4b200](measurements/changed-tests-review.md)
 - [Simulator seeds after group commit, batching and tenant moves](measurements/seeds-after-tenant-moves.md)
 - [Why the inherent limits cannot be fixed](measurements/inherent-limits.md)
