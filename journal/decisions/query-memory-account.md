@@ -30,10 +30,21 @@ The process's own memory is outside the budget, as before. A node with a full ca
 shares are all full exceeds its budget by about 150 MiB. Each tenant's schema read through Neon's API can take 16 MiB, uncounted.
 With a budget below 819 MiB, the limit for requests stays at 128 MiB so that the largest request fits, and the account grows by the difference.
 
-## Open: freed memory
+## Freed memory
 
 A model tester ran 24 SQLite clients of four tenants with values of 8 to 40 MB, two PostgreSQL loads and a quiet writer against a budget of 512 MiB.
 Only the large statements were refused, no quiet commit failed, and every share returned to under 1 MB. The account's own refusal was not reached, because SQLite's limit came first.
 
 **The process peaked at 1,149 MB, and still had 1,021 MB of anonymous memory 25 s later.** d13ccc8c had 1,255 and 1,127 MB. Only log and storage nodes call `limit_resident_memory`, which returns freed memory near the budget.
-With that call on the query node, an unoptimized build peaked at 746 MB and ended at 478, but that build also ran far fewer statements. The call is not merged, because its cost for the branch job was not measured.
+With that call on the query node, an unoptimized build peaked at 746 MB and ended at 478, but that build also ran far fewer statements.
+
+That call's limit lies below the budget, where every query node with a full cache would stay. A query node now returns freed memory once its anonymous memory exceeds the budget by 256 MiB.
+Development builds ran side by side on a saturated machine, three times, with a budget of 512 MiB, a filled cache and 32 clients with values of 8 to 40 MB for 30 s:
+
+| | Peak resident MiB | Completed statements |
+|---|---|---|
+| Before | 966, 817, 1,042 | 428, 392, 493 |
+| After | 813, 801, 812 | 288, 319, 499 |
+
+So such a load can get up to a third slower. With only large responses, the peaks were 756 to 815 MiB before and 777 to 787 after, and no run was slower.
+The overloaded branch job stayed 690 MiB below the new limit in one short run, whose cache may not have been full.
