@@ -14,6 +14,11 @@ scripts=../../scripts/cluster-benchmark
 .venv/bin/ruff format --check --no-cache --config ruff.toml $scripts
 .venv/bin/mypy --cache-dir /dev/null --strict $scripts
 
+suite=../../scripts/benchmark-suite
+.venv/bin/ruff check --no-cache --config ruff.toml $suite
+.venv/bin/ruff format --check --no-cache --config ruff.toml $suite
+.venv/bin/mypy --cache-dir /dev/null --strict --ignore-missing-imports $suite
+
 examples=../../examples
 node_modules/.bin/biome check --stdin-file-path=users.test.js --write <$examples/node/users.test.js |
   diff $examples/node/users.test.js -
