@@ -50,7 +50,7 @@ because an unattended job that fails leaves no intact backup at all. That downlo
 
 ## Measurements
 
-[Performance](../../docs/reference/performance.md#import-export-backup-and-restore) has the figures. The first version met the target of 100 MB/s from 500 MB on, so
+[The table of earlier figures](../measurements/earlier-figures.md#import-export-backup-and-restore) has the figures. The first version met the target of 100 MB/s from 500 MB on, so
 nothing was tuned. At 2 GB on a busy machine, a backup took 6.8 CPU seconds on storage nodes and 6.4 in the command, which
 decompresses each page to check it. A restore took 17.8 on log nodes and 13.3 on storage nodes, so three replicas of each
 bound it, not the command (5.0). With 2,000 unchanged tenants beside 1.5 GB, the second backup took 0.32 s in all.

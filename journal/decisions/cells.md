@@ -1,6 +1,6 @@
 # Bounding each node's work in a large cluster
 
-The figures are in [docs/reference/performance.md](../../docs/reference/performance.md#large-clusters). The old code was not run at these sizes: its
+The figures are in [the table of earlier figures](../measurements/earlier-figures.md#large-clusters). The old code was not run at these sizes: its
 costs below follow from reading it, so no change has a measured gain of its own. The alternatives were reasoned about, not built.
 
 ## What grew with the square of the cluster

@@ -46,7 +46,7 @@ Another 34 were refused for lag or gaps, with a development build on a machine w
 
 ## Measurements
 
-[Performance](../../docs/reference/performance.md#continuous-archive) has the current figures. The rest of this section concerns the first design, which added 2 to 4% to the cluster's CPU time beside the branch job. No idle machine was available. Alternating 20 s with and without the
+[The table of earlier figures](../measurements/earlier-figures.md#continuous-archive) has the results. The rest of this section concerns the first design, which added 2 to 4% to the cluster's CPU time beside the branch job. No idle machine was available. Alternating 20 s with and without the
 follower showed nothing, because the cluster's CPU time varied from 56 to 97 s without it. The follower works for half of each 5 s, so the figures instead compare
 the samples of 100 ms in which it wrote with the others. That misses any cost that arises later, and a busy machine raises the branch job's own cost.
 

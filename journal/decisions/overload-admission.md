@@ -15,7 +15,7 @@ The limit is the recent rate of forks divided by the ratio of that delay to its 
 | A target of 2 ms | 88% and 86% of the capacity at 3x and 10x; p99 first row 18 and 21 ms |
 | A target of 5 ms | Chosen: 97% and 96%; 30 and 28 ms |
 
-Those are single runs on 32 idle cores with 2 GB of data. [Performance](../../docs/reference/performance.md#overload) has the standard data. With the review's script on six idle cores, 571 of 944 offered jobs/s
+Those are single runs on 32 idle cores with 2 GB of data. [The table of earlier figures](../measurements/earlier-figures.md#overload) has the standard data. With the review's script on six idle cores, 571 of 944 offered jobs/s
 completed, no started job failed, and query nodes used 846 MiB. That machine differs from the review's.
 
 Wrong guesses:

@@ -23,7 +23,7 @@ pgbench simple-update, scale 4, one query node, PostgreSQL 15, an otherwise idle
 | Polling on the log nodes | 395, 429, 380 | 3,088, 3,714, 3,539 |
 | Local server | 974, 924, 875 | 11,134, 11,251, 10,351 |
 
-The socket change has no measurable gain, but a session needs it to change runtimes. Fewer checks cut the query node's context switches from 34 to 29 per transaction. Three tasks per polling thread instead of six gained nothing. [Performance](../../docs/reference/performance.md#pgbench) has the complete workloads.
+The socket change has no measurable gain, but a session needs it to change runtimes. Fewer checks cut the query node's context switches from 34 to 29 per transaction. Three tasks per polling thread instead of six gained nothing. [The table of earlier figures](../measurements/earlier-figures.md#pgbench) has the complete workloads.
 
 ## What remains
 

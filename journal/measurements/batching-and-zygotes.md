@@ -29,7 +29,7 @@ Only the second run of 0968708c kept the limits. At least two jobs of its warm-u
 ## PostgreSQL
 
 One run each of `pagefork bench branch-jobs --engine postgres --tenants 10 --data-megabytes 300 --lifetime-scale 0.3 --warm-up 5 --duration 15 --rate 60`, on PostgreSQL 15.20.
-Both verified all 871 jobs. [Performance](../../docs/reference/performance.md#postgresql) has the higher rates.
+Both verified all 871 jobs. [The table of earlier figures](earlier-figures.md#postgresql) has the higher rates.
 
 | Figure | 0968708c | 0ec5a103 |
 |---|---|---|

@@ -69,7 +69,7 @@ took 1.5 times a bare append to commit. They loaded 115 and 109 MB/s, and scanne
 
 ## noisy-neighbor at 026f887
 
-[Performance](../../docs/reference/performance.md#noisy-neighbor) has the latest run.
+[The table of earlier figures](earlier-figures.md#noisy-neighbor) has a later run.
 
 Three runs at `026f887`, with `--seed 5`, `6` and `7` in that order. All nodes share one disk, and during the first run the VM's host was busy.
 Latencies are the quiet tenants' p99 in milliseconds. No quiet request failed.

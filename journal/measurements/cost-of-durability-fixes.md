@@ -73,5 +73,5 @@ bench noisy-neighbor --seed 6 --phases many-tenants,overload --phase-seconds 15 
 | In `overload` | 7.6, 6.4, 9.2 | 6.4, 6.2, 9.2 |
 | Throughput of `overload` over `many-tenants` | 0.45, 1.74, 0.83 | 1.63, 0.44, 0.15 |
 
-The diff takes 18 times as long, and a second backup three times. The overload's figures vary too much to show a difference. [Full runs](../../docs/reference/performance.md#noisy-neighbor) of d95cb3f9 had
+The diff takes 18 times as long, and a second backup three times. The overload's figures vary too much to show a difference. [Full runs](earlier-figures.md#noisy-neighbor) of d95cb3f9 had
 far higher latencies in those phases than one of 234c770 (6.5 and 7.9 ms). add4b200 was not run at full length, so a regression is not excluded.

@@ -1,6 +1,6 @@
 # Measuring PostgreSQL beside its peers, and where its time goes
 
-The figures are in [Performance](../../docs/reference/performance.md#postgresql). Nothing was tuned after them.
+The figures are in [the table of earlier figures](earlier-figures.md#postgresql). Nothing was tuned after them.
 
 ## Checking answers without positions
 
