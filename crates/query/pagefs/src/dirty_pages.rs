@@ -65,6 +65,7 @@ pub struct DirtyPages {
     budget: Arc<MemoryBudget>,
     pages: BTreeMap<PageNumber, Location>,
     memory_page_count: usize,
+    overwrite_count: u64,
     excess_page_numbers: BTreeSet<PageNumber>,
     /// The end of each range by its start. No two ranges overlap or touch.
     discards: BTreeMap<PageNumber, PageNumber>,
@@ -80,6 +81,7 @@ impl DirtyPages {
             budget,
             pages: BTreeMap::new(),
             memory_page_count: 0,
+            overwrite_count: 0,
             excess_page_numbers: BTreeSet::new(),
             discards: BTreeMap::new(),
             spill_file: None,
@@ -95,6 +97,11 @@ impl DirtyPages {
 
     pub fn get_size_bytes(&self) -> u64 {
         self.pages.len() as u64 * PAGE_BYTES
+    }
+
+    /// Returns the size of the writes that have replaced one of these pages.
+    pub fn get_overwritten_bytes(&self) -> u64 {
+        self.overwrite_count * PAGE_BYTES
     }
 
     /// Ascending.
@@ -127,7 +134,9 @@ impl DirtyPages {
     }
 
     pub(crate) fn write_page(&mut self, page_number: PageNumber, page: Bytes) {
-        if let Some(Location::Memory(old_page)) = self.pages.get_mut(&page_number) {
+        let old_location = self.pages.get_mut(&page_number);
+        self.overwrite_count += u64::from(old_location.is_some());
+        if let Some(Location::Memory(old_page)) = old_location {
             *old_page = page;
             return;
         }

@@ -179,7 +179,7 @@ impl Branch {
             let freeze = self.run_operation(|file_system, policy, source| {
                 let changes = file_system.freeze_changes(domain, source)?;
                 if domain == Domain::Data {
-                    policy.frozen_control = changes.control;
+                    policy.record_freeze(file_system);
                 }
                 Ok((changes, queue.frozen_count.fetch_add(1, Relaxed) + 1))
             });

@@ -18,10 +18,15 @@ const MAX_DEFERRED_REDO_BYTES: u64 = 64 << 20;
 /// Either also stops once it has extended relations by this much. Their WAL can be much smaller, and the
 /// storage quota counts only what is committed.
 const MAX_DEFERRED_ADDED_BYTES: u64 = 32 << 20;
-/// Dirty pages of this size are persisted without waiting for a checkpoint.
+/// Dirty pages of this size are persisted without waiting for a checkpoint, and so are relations that have grown by it.
 const PERSIST_DIRTY_BYTES: u64 = 32 << 20;
-/// With dirty pages of this size, a write waits until they are persisted.
-const MAX_DIRTY_BYTES: u64 = 128 << 20;
+/// The limit for dirty pages that the server keeps overwriting, as it does with an index that exceeds its buffers.
+/// Each earlier persist would store the same pages again. See journal/decisions/postgres-write-queue.md.
+const PERSIST_OVERWRITTEN_BYTES: u64 = 512 << 20;
+/// That limit applies from one overwrite for this many dirty pages on. Random writes to 2 GiB of pages reach it.
+const PAGES_PER_OVERWRITE: u64 = 128;
+/// This far beyond a limit, a write waits until the pages are persisted.
+const MAX_EXCESS_BYTES: u64 = 96 << 20;
 /// What a deferring fork may persist when it stops: this, plus a multiple of its own WAL.
 const MIN_STOP_BYTES: u64 = 256 << 10;
 const STOP_BYTES_PER_WAL_BYTE: u64 = 2;
@@ -49,6 +54,8 @@ pub(crate) struct PersistPolicy {
     /// `pg_control` as of the last persist that began, and as of the last one that ended.
     pub frozen_control: ControlState,
     pub committed_control: ControlState,
+    /// [`FileSystem::get_added_bytes`] as of the last persist that began.
+    frozen_added_bytes: u64,
     history: BranchHistory,
     pub is_recovering: bool,
 }
@@ -79,9 +86,31 @@ impl PersistPolicy {
             phase,
             frozen_control: control,
             committed_control: control,
+            frozen_added_bytes: 0,
             history,
             is_recovering: false,
         }
+    }
+
+    /// Call this when a persist begins.
+    pub fn record_freeze(&mut self, file_system: &FileSystem) {
+        self.frozen_control = file_system.get_control_state();
+        self.frozen_added_bytes = file_system.get_added_bytes();
+    }
+
+    /// Returns by how much the changes since the last persist exceed a limit, if they have reached one.
+    fn find_excess_bytes(&self, file_system: &FileSystem) -> Option<u64> {
+        let pages = file_system.get_dirty_pages(Domain::Data);
+        let dirty_bytes = pages.get_size_bytes();
+        let max_dirty_bytes =
+            match pages.get_overwritten_bytes() * PAGES_PER_OVERWRITE >= dirty_bytes {
+                true => PERSIST_OVERWRITTEN_BYTES,
+                false => PERSIST_DIRTY_BYTES,
+            };
+        // A removed relation has no dirty pages left.
+        let added_bytes =
+            (file_system.get_added_bytes() - self.frozen_added_bytes).min(dirty_bytes);
+        dirty_bytes.checked_sub(max_dirty_bytes).max(added_bytes.checked_sub(PERSIST_DIRTY_BYTES))
     }
 
     /// Call this after each write.
@@ -103,14 +132,14 @@ impl PersistPolicy {
         {
             self.phase = Phase::Persisting;
         }
-        let dirty_bytes = file_system.get_dirty_pages(Domain::Data).get_size_bytes();
+        let excess_bytes = self.find_excess_bytes(file_system);
         if self.phase != Phase::Initializing && file_system.requires_commit(Domain::Data) {
             Urgency::Blocking
         } else if self.phase != Phase::Persisting || self.is_recovering {
             Urgency::NotDue
-        } else if dirty_bytes >= MAX_DIRTY_BYTES {
+        } else if excess_bytes >= Some(MAX_EXCESS_BYTES) {
             Urgency::Throttling
-        } else if dirty_bytes >= PERSIST_DIRTY_BYTES
+        } else if excess_bytes.is_some()
             || control.redo_position != self.frozen_control.redo_position
         {
             Urgency::Due
@@ -138,28 +167,69 @@ impl PersistPolicy {
 
 #[cfg(test)]
 mod tests {
-    use pagefork_pagefs::{InodeId, MemoryBudget, PAGE_SIZE};
+    use pagefork_pagefs::{InodeId, MemoryBudget, PAGE_SIZE, Transaction};
 
     use super::*;
 
-    #[test]
-    fn persist_a_recovery_only_after_its_checkpoint() {
-        const STATE_OFFSET: usize = 16;
-        const SHUT_DOWN: u8 = 1;
-        const SHUTTING_DOWN: u8 = 3;
-        const IN_RECOVERY: u8 = 4;
-        const IN_PRODUCTION: u8 = 6;
-        let source = &|_| Some(vec![0; PAGE_SIZE].into());
+    const STATE_OFFSET: usize = 16;
+    const IN_PRODUCTION: u8 = 6;
+
+    fn read_zero_page(_: u32) -> Option<bytes::Bytes> {
+        Some(vec![0; PAGE_SIZE].into())
+    }
+
+    /// Also returns the IDs of `pg_control` and of a table.
+    fn create_file_system() -> (FileSystem, PersistPolicy, [InodeId; 2]) {
+        let source = &read_zero_page;
         let budget = MemoryBudget::new(1 << 30, std::env::temp_dir());
         let mut file_system = FileSystem::open(budget.into(), &Default::default(), source).unwrap();
         let mut policy = PersistPolicy::new(&file_system, BranchHistory::Restarted);
         policy.phase = Phase::Persisting;
-        let [control_id, table_id] = ["pg_control", "16384"].map(|name| {
+        let ids = ["pg_control", "16384"].map(|name| {
             let file = file_system.run_transaction(source, |files| {
                 files.create_file(InodeId::ROOT, name.as_bytes(), false)
             });
             file.unwrap().inode_id
         });
+        (file_system, policy, ids)
+    }
+
+    #[test]
+    fn persist_overwritten_pages_later_unless_relations_grow() {
+        let (mut file_system, mut policy, [control_id, table_id]) = create_file_system();
+        let source = &read_zero_page;
+        let (mut control, rows) = ([0; PAGE_SIZE], vec![1; PERSIST_DIRTY_BYTES as usize]);
+        control[STATE_OFFSET] = IN_PRODUCTION;
+        let write_control = |files: &mut Transaction<'_>| files.write_file(control_id, 0, &control);
+        file_system.run_transaction(source, write_control).unwrap();
+        for (follows_persist, offset, is_due) in [
+            (false, 0, true),
+            (true, 0, true),
+            (false, 0, false),
+            (false, PERSIST_DIRTY_BYTES, true),
+        ] {
+            if follows_persist {
+                file_system.freeze_changes(Domain::Data, source).unwrap();
+                policy.record_freeze(&file_system);
+            }
+            let write_rows =
+                |files: &mut Transaction<'_>| files.write_file(table_id, offset, &rows);
+            file_system.run_transaction(source, write_rows).unwrap();
+            assert_eq!(
+                policy.assess_urgency(&file_system) == Urgency::Due,
+                is_due,
+                "follows_persist={follows_persist}, offset={offset}"
+            );
+        }
+    }
+
+    #[test]
+    fn persist_a_recovery_only_after_its_checkpoint() {
+        const SHUT_DOWN: u8 = 1;
+        const SHUTTING_DOWN: u8 = 3;
+        const IN_RECOVERY: u8 = 4;
+        let (mut file_system, mut policy, [control_id, table_id]) = create_file_system();
+        let source = &read_zero_page;
         let rows = vec![1; PERSIST_DIRTY_BYTES as usize];
         file_system.run_transaction(source, |files| files.write_file(table_id, 0, &rows)).unwrap();
         for (state, is_due) in [
