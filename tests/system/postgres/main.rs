@@ -63,6 +63,7 @@ mod tracer;
 mod unlogged;
 mod volume_files;
 mod workflow;
+mod write_queue;
 mod zygote_faults;
 mod zygotes;
 
@@ -290,6 +291,9 @@ fn main() -> ExitCode {
         file_requests::fail_waiting_requests_when_the_instance_ends: [15],
         file_requests::read_and_write_streams: [15, 18],
         file_requests::replace_every_imported_file_function: [15, 18],
+        write_queue::apply_queued_writes_in_order: [15],
+        write_queue::restart_after_an_invalid_queued_write: [18],
+        write_queue::discard_an_outdated_block_of_a_scan: [15],
         neighbors::evict_another_instance_during_a_throttled_stop: [18],
         neighbors::commit_while_other_branches_spill_to_a_stalled_disk: [15],
         neighbors::bound_the_pending_prefetches_of_a_branch: [18],

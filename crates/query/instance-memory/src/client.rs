@@ -10,8 +10,9 @@ use std::{
 use rustix::{io::Errno, thread::futex::Timespec};
 
 use crate::{
-    DATA_BYTES, DoorbellMessage, FileId, FileStatus, InstanceMemory, MAX_PATH_BYTES, OpenFlags,
-    Operation, Reply, Request, Slot, slot::Progress,
+    DATA_BYTES, DoorbellMessage, FileId, FileStatus, InstanceMemory, MAX_PATH_BYTES,
+    MAX_QUEUED_WRITE_COUNT, OpenFlags, Operation, PAGE_BYTES, PreloadKey, Reply, Request, Slot,
+    slot::Progress,
 };
 
 /// The node's thread normally preempts the process that wakes it. Otherwise a yield is cheaper than a wait,
@@ -235,6 +236,46 @@ impl<'a, D: Doorbells> Client<'a, D> {
                 .status;
             Ok(chunk.len())
         })
+    }
+
+    /// Like [`Self::write_file`], without a request. Returns false if the caller must send one. The file is a writable
+    /// file of a relation or of WAL, and `file_id` is that of its path.
+    pub fn try_queue_write(
+        &self,
+        (handle, file_id): (u8, Option<FileId>),
+        page: &[u8; PAGE_BYTES],
+        offset: u64,
+        status: &mut FileStatus,
+    ) -> bool {
+        let (memory, FileStatus { kind, inode_number, size, size_version }) =
+            (self.memory, *status);
+        let page_index = u32::try_from(offset / PAGE_BYTES as u64).ok();
+        if page_index.is_none()
+            || !offset.is_multiple_of(PAGE_BYTES as u64)
+            || memory.get_size_version(inode_number) != size_version
+        {
+            return false;
+        }
+        if let Some(file_id) = file_id {
+            memory.preload_table.mark_as_changed(PreloadKey { file_id, page_index });
+        }
+        let (process_id, end_offset) = (self.process_id, offset + PAGE_BYTES as u64);
+        let request = Request { process_id, ..Request::new(Operation::Write, handle, offset) };
+        let extended_inode_number = (end_offset > size).then_some(inode_number);
+        let queue = memory.get_write_queue();
+        let Some(queued_count) = queue.try_add_write(kind, request, extended_inode_number, page)
+        else {
+            return false;
+        };
+        memory.record_content_change(inode_number, offset..end_offset);
+        if end_offset > size && memory.record_size_change(inode_number) == size_version {
+            (status.size, status.size_version) = (end_offset, size_version.wrapping_add(1));
+        }
+        // Another of the node's threads applies the writes while this process continues.
+        if queued_count.is_multiple_of(MAX_QUEUED_WRITE_COUNT / 2) {
+            self.doorbells.ring_fallback_doorbell();
+        }
+        true
     }
 
     /// Updates `status`, which is from a reply for `handle`. That needs no request unless a size has changed.

@@ -19,12 +19,13 @@ mod messages;
 pub mod pool_messages;
 mod preload_table;
 mod slot;
+mod write_queue;
 
 pub use client::{Client, Doorbells};
 pub use doorbell::{DOORBELL_DIRECTORY, DoorbellDecoder, DoorbellMessage, FALLBACK_DESCRIPTOR};
 pub use file_id::FileId;
 pub use listing::{decode_entry, encode_entry};
-pub use memory::{InstanceMemory, MAX_PROCESS_COUNT, SLOT_COUNT};
+pub use memory::{BLOCK_BYTES, InstanceMemory, MAX_PROCESS_COUNT, SLOT_COUNT};
 pub use messages::{
     FileKind, FileStatus, MAX_HANDLE_COUNT, MAX_PATH_BYTES, OpenFlags, Operation, Reply, Request,
 };
@@ -33,6 +34,7 @@ pub use preload_table::{
 };
 pub use rustix::io::Errno;
 pub use slot::{DATA_BYTES, Slot};
+pub use write_queue::{MAX_QUEUED_WRITE_COUNT, WriteQueue};
 
 /// In a sandbox, it has the relcache files that the node has published.
 pub const RELCACHE_DIRECTORY: &str = "/pagefork/relcache";

@@ -101,7 +101,9 @@ impl Transaction<'_> {
         for (page_index, range) in split_into_pages(offset..end) {
             let part;
             (part, remainder) = remainder.split_at(range.len());
-            if old_inode.find_page(page_index).is_none() && ZERO_PAGE.starts_with(part) {
+            let is_zero_page = page_index >= old_inode.get_page_count()
+                || old_inode.find_page(page_index).is_none();
+            if is_zero_page && ZERO_PAGE.starts_with(part) {
                 continue;
             }
             let page_number = self.allocate_page(id.domain, &mut inode, page_index)?;

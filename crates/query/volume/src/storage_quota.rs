@@ -26,6 +26,12 @@ impl Branch {
             || self.get_storage_state() != StorageState::WithinQuota
     }
 
+    /// Returns whether a write can neither be refused nor have to wait for the node's disk.
+    pub fn has_space_for_writes(&self) -> bool {
+        self.get_storage_state() == StorageState::WithinQuota
+            && !self.state.lock().file_system.needs_spill()
+    }
+
     /// Precedes the copy of a template, whose commits the log would not refuse for the quota.
     pub async fn check_space_for_template(&self) -> Result<()> {
         self.quota.refresh_grant().await;

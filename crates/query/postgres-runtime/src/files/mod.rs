@@ -22,6 +22,7 @@ mod directory_streams;
 mod file_streams;
 mod open_files;
 mod path_calls;
+mod read_ahead;
 mod replication_slots;
 mod status_calls;
 

@@ -14,12 +14,15 @@ use pagefork_instance_memory::{
     PAGE_BYTES, PreloadKey, PreloadTable, Request,
 };
 
+use super::read_ahead;
 use crate::{global::Global, node::get_client};
 
 /// The descriptor of handle 0. The kernel always selects the lowest free one.
 const FIRST_DESCRIPTOR: RawFd = 1 << 30;
 /// The size of a segment of `pg_xact`. A removed file keeps its space until the node has closed it.
 const MAX_DEFERRED_CLOSE_BYTES: u64 = 256 << 10;
+/// A process queues no write before this many, so that a short-lived instance does not allocate the queue's memory.
+const MIN_QUEUEING_WRITE_COUNT: u32 = 256;
 
 /// Precedes each read of a file. It may call the node, but must raise no error.
 pub static READ_CALLBACK: Global<Option<unsafe fn()>> = Global::new(None);
@@ -28,6 +31,7 @@ pub static READ_CALLBACK: Global<Option<unsafe fn()>> = Global::new(None);
 static OPEN_FILES: [Global<FileState>; MAX_HANDLE_COUNT] =
     [const { Global::new(FileState::CLOSED) }; _];
 static HAS_OPENED_FILE: Global<bool> = Global::new(false);
+static WRITE_COUNT: Global<u32> = Global::new(0);
 
 #[derive(Clone, Copy)]
 struct FileState {
@@ -35,6 +39,8 @@ struct FileState {
     is_appending: bool,
     /// The server closes the files in `base` so that their data is freed.
     is_in_base_directory: bool,
+    /// Only a write to WAL or to a permanent relation cannot fail for the node's own limits.
+    may_queue_writes: bool,
     file_id: Option<FileId>,
     /// Set until the node has opened the file.
     deferred_flags: Option<OpenFlags>,
@@ -47,6 +53,7 @@ impl FileState {
         is_open: false,
         is_appending: false,
         is_in_base_directory: false,
+        may_queue_writes: false,
         file_id: None,
         deferred_flags: None,
         position: 0,
@@ -76,6 +83,13 @@ impl FileState {
         }
         Some((position - offset) as usize)
     }
+}
+
+/// Also accepts a relation's later segments, which have no [`FileId`].
+fn is_relation_path(path: &[u8]) -> bool {
+    let mut parts = path.splitn(2, |&byte| byte == b'.');
+    parts.next().and_then(FileId::from_path).is_some()
+        && parts.all(|segment_number| segment_number.iter().all(u8::is_ascii_digit))
 }
 
 fn get_preload_table() -> &'static PreloadTable {
@@ -110,9 +124,9 @@ impl OpenFile {
         let file =
             (0..=u8::MAX).map(Self).find(|it| !it.get_state().is_open).ok_or(Errno::MFILE)?;
         let is_plain = (OpenFlags::RDWR | OpenFlags::CLOEXEC).contains(flags);
-        let file_id = FileId::from_path(path).filter(|_| is_plain);
+        let file_id = FileId::from_path(path);
         let (status, deferred_flags) =
-            match file_id.and_then(|it| get_preload_table().find_file(it)) {
+            match file_id.filter(|_| is_plain).and_then(|it| get_preload_table().find_file(it)) {
                 Some(status) => (status.ok_or(Errno::NOENT)?, Some(flags)),
                 None => (file.open_on_node(path, flags)?, None),
             };
@@ -120,6 +134,9 @@ impl OpenFile {
             is_open: true,
             is_appending: flags.contains(OpenFlags::APPEND),
             is_in_base_directory: path.starts_with(b"base/"),
+            may_queue_writes: (status.kind == FileKind::Wal || is_relation_path(path))
+                && flags.intersects(OpenFlags::WRONLY | OpenFlags::RDWR)
+                && !flags.intersects(OpenFlags::DSYNC),
             file_id,
             deferred_flags,
             position: 0,
@@ -171,6 +188,7 @@ impl OpenFile {
     pub fn close_file(self) -> Result<(), Errno> {
         let FileState { is_in_base_directory, deferred_flags, status, .. } = self.get_state();
         self.set_state(FileState::CLOSED);
+        read_ahead::end_scan(self.0);
         // The password verifiers are in `pg_wal`.
         let may_stay_open = !is_in_base_directory
             && status.kind != FileKind::Wal
@@ -204,6 +222,9 @@ impl OpenFile {
         let state = self.get_state();
         let length = match (state.read_preloaded(buffers, offset), state.get_deferred_open()) {
             (Some(length), _) => length,
+            (None, None) if state.is_in_base_directory => {
+                read_ahead::read_file(self.0, state.status.inode_number, buffers, offset)?
+            }
             (None, None) => get_client().read_file(self.0, buffers, offset)?,
             (None, Some(file)) => {
                 HAS_OPENED_FILE.set(true);
@@ -219,8 +240,18 @@ impl OpenFile {
 
     pub fn write_at(self, buffers: &[IoSlice], offset: u64) -> Result<isize, Errno> {
         self.complete_open()?;
-        let write =
-            |it: &mut FileState| get_client().write_file(self.0, buffers, offset, &mut it.status);
+        WRITE_COUNT.update(|count| count.saturating_add(1));
+        let write = |it: &mut FileState| {
+            if it.may_queue_writes
+                && WRITE_COUNT.get() > MIN_QUEUEING_WRITE_COUNT
+                && let [buffer] = buffers
+                && let Some(page) = buffer.as_array()
+                && get_client().try_queue_write((self.0, it.file_id), page, offset, &mut it.status)
+            {
+                return Ok(PAGE_BYTES);
+            }
+            get_client().write_file(self.0, buffers, offset, &mut it.status)
+        };
         self.update_state(write).map(|length| length as isize)
     }
 
@@ -269,6 +300,9 @@ impl OpenFile {
     }
 
     pub fn prefetch_range(self, offset: u64, length: u64) -> Result<(), Errno> {
+        if read_ahead::is_prefetched(self.0, offset, offset.saturating_add(length)) {
+            return Ok(());
+        }
         self.complete_open()?;
         let length = length.min(DATA_BYTES as u64) as u32;
         let request = Request { length, ..Request::new(Operation::Prefetch, self.0, offset) };

@@ -6,7 +6,7 @@ use std::{
     os::fd::OwnedFd,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
 };
 
@@ -34,6 +34,8 @@ pub(super) struct Channel {
     pub memory: Arc<SharedMemory>,
     pub open_files: Mutex<OpenFiles>,
     pub recording: Recording,
+    /// The queued writes that have been applied. It changes only under the lock of the branch's state.
+    pub applied_write_count: AtomicU64,
     running_count: AtomicUsize,
 }
 
@@ -63,6 +65,7 @@ impl ChannelTable {
             memory: branch.backends.set_memory(memory),
             open_files: Mutex::default(),
             recording: Recording::default(),
+            applied_write_count: AtomicU64::new(0),
             running_count: AtomicUsize::new(0),
         });
         // The files of a new branch are in no snapshot yet.
@@ -104,6 +107,9 @@ impl Channel {
             for request in (0..=u8::MAX).filter_map(|index| self.clone().take_request(index)) {
                 let (meter, task) = (request.get_meter(), request.execute());
                 tokio::spawn(meter.measure_task(task.time_request(RequestKind::PostgresFile)));
+            }
+            if self.apply_queued_writes().await.is_err() {
+                return;
             }
             consume_budget().await;
         }

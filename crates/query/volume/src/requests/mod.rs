@@ -10,6 +10,7 @@ mod open_files;
 mod operations;
 mod paths;
 mod preloading;
+mod queued_writes;
 mod recording;
 
 pub(crate) use self::{channel::ChannelTable, doorbell_threads::start_doorbell_threads};

@@ -3,6 +3,8 @@
 //! Invariants: a file's size and its version change together, under the lock of the branch's state. A change is
 //! marked in the preload table before it is made.
 
+use std::sync::atomic::Ordering::SeqCst;
+
 use pagefork_instance_memory::{
     DATA_BYTES, Errno, FileKind, FileStatus, MAX_PATH_BYTES, OpenFlags, Operation, Reply, Request,
     Slot, encode_entry,
@@ -68,6 +70,9 @@ impl Channel {
         use Operation::*;
         let request = &request;
         self.branch.check_is_unfenced().or(Err(Errno::IO))?;
+        if self.has_queued_writes() {
+            Box::pin(self.apply_queued_writes()).await?;
+        }
         match request.operation {
             Open | GetPathStatus | ListDirectory | CreateDirectory | RemoveDirectory
             | RemoveFile => {
@@ -121,14 +126,23 @@ impl Channel {
             _ => FileKind::Other,
         };
         let inode_number = metadata.inode_id.to_bits();
-        let size_version = self.memory.get_size_version(inode_number);
+        let mut size_version = self.memory.get_size_version(inode_number);
+        let applied_count = self.applied_write_count.load(SeqCst);
+        // The version may already count that extension, so the reply has one that is never current.
+        if self.memory.get_write_queue().has_extension(applied_count, inode_number) {
+            size_version = size_version.wrapping_sub(1);
+        }
         FileStatus { kind, inode_number, size: metadata.size, size_version }
     }
 
     /// Ends the transaction that has given the file `size`.
     fn record_size(&self, old_metadata: Metadata, size: u64) -> FileStatus {
+        let inode_number = old_metadata.inode_id.to_bits();
         if size != old_metadata.size {
-            self.memory.record_size_change(old_metadata.inode_id.to_bits());
+            self.memory.record_size_change(inode_number);
+        }
+        if size < old_metadata.size {
+            self.memory.record_content_change(inode_number, size..old_metadata.size);
         }
         self.create_status(Metadata { size, ..old_metadata })
     }
@@ -254,7 +268,7 @@ impl Channel {
         }
     }
 
-    fn get_writable_file(&self, request: &Request) -> Result<StoredFile, Errno> {
+    pub fn get_writable_file(&self, request: &Request) -> Result<StoredFile, Errno> {
         Some(self.get_stored_file(request)?)
             .filter(|file| is_writable(file.flags))
             .ok_or(Errno::BADF)
@@ -349,6 +363,7 @@ impl Channel {
             let metadata = files.get_metadata(id)?;
             files.set_is_storage_full(is_growth_refused);
             files.write_file(id, offset, &data)?;
+            self.memory.record_content_change(id.to_bits(), bytes.clone());
             let end = if data.is_empty() { 0 } else { offset + data.len() as u64 };
             Ok(self.record_size(metadata, metadata.size.max(end)))
         };
@@ -361,7 +376,9 @@ impl Channel {
         branch.spill_pages().await;
         let (status, flush) =
             (result?, Flush::from_write(&data, flags.intersects(OpenFlags::DSYNC)));
-        if let Some(ticket) = branch.handle_write(id.domain, flush) {
+        let ticket = branch.handle_write(id.domain, flush);
+        self.update_write_queue(id.domain, ticket.is_some());
+        if let Some(ticket) = ticket {
             branch.wait_for_commit(ticket).await.or(Err(Errno::IO))?;
         }
         Ok(status)
