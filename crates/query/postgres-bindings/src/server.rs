@@ -129,7 +129,14 @@ impl fmt::Display for DisplayName<'_> {
 }
 
 pub unsafe fn matches_any_pattern(name: &CStr, patterns: &[&CStr]) -> bool {
-    patterns.iter().any(|pattern| libc::fnmatch(pattern.as_ptr(), name.as_ptr(), 0) == 0)
+    // In a multibyte locale `fnmatch` converts both strings, so the literal ends of a pattern are compared first.
+    let has_literal_ends = |pattern: &CStr| {
+        let mut literals = pattern.to_bytes().split(|byte| b"*?[]".contains(byte));
+        literals.next().is_none_or(|prefix| name.to_bytes().starts_with(prefix))
+            && literals.next_back().is_none_or(|suffix| name.to_bytes().ends_with(suffix))
+    };
+    (patterns.iter())
+        .any(|it| has_literal_ends(it) && libc::fnmatch(it.as_ptr(), name.as_ptr(), 0) == 0)
 }
 
 /// Returns the command tag, such as `CREATE TABLE`, of a parse tree, a `Query` or a `PlannedStmt`.
