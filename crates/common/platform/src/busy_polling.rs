@@ -52,7 +52,7 @@ pub fn extend_polling() {
     STATE.set(State::PollingUntil(now + POLLING_DURATION));
 }
 
-fn read_thread_cpu_time() -> Duration {
+pub fn read_thread_cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
 }
 

@@ -21,7 +21,7 @@ mod thread_class;
 
 use std::{sync::Arc, time::SystemTime};
 
-pub use busy_polling::extend_polling;
+pub use busy_polling::{extend_polling, read_thread_cpu_time};
 pub use file_system::{AlignedBuffer, AsyncReader, DIRECT_IO_ALIGNMENT, File, FileSystem, IoMode};
 pub use latency_runtimes::{follow_load, start_latency_runtimes};
 pub use metadata_file::MetadataFormat;

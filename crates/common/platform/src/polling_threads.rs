@@ -2,6 +2,8 @@
 //!
 //! Each polling thread is a runtime with one worker, so a task, its sockets and its requests to the log wake no other
 //! thread. A thread starts with its first task.
+//!
+//! Invariant: the tasks of a polling thread are charged for all its CPU time, in equal parts.
 
 use std::{
     cell::Cell,
@@ -20,7 +22,7 @@ use std::{
 
 use tokio::{runtime::Handle, time};
 
-use crate::{ThreadClass, extend_polling, run_on_runtime};
+use crate::{ThreadClass, extend_polling, read_thread_cpu_time, run_on_runtime};
 
 pub const MAX_POLLING_THREAD_COUNT: usize = 8;
 const CORES_PER_THREAD: usize = 4;
@@ -29,6 +31,8 @@ const PREFERRED_TASK_COUNT: usize = 6;
 const MAX_TASK_COUNT: usize = 12;
 const WINDOWS_PER_SECOND: u32 = 4;
 const RATE_WINDOW: Duration = Duration::from_millis(1000 / WINDOWS_PER_SECOND as u64);
+/// A task whose tenant has exceeded its quota does not poll for this long, so that its statements get that quota.
+const DEBT_DELAY: Duration = Duration::from_secs(30);
 
 static THREADS: LazyLock<Vec<PollingThread>> = LazyLock::new(|| {
     let core_count = thread::available_parallelism().map_or(0, NonZeroUsize::get);
@@ -75,28 +79,37 @@ fn reserve_thread(threads: &'static [PollingThread]) -> Option<(Reservation, &'s
 }
 
 /// Runs `task` in place, or on a polling thread from `busy_wakes_per_second` until it wakes less than half as often.
-/// Each poll of `task` must be short, and it must not use task-local values of the caller.
+/// Each poll of `task` must be short, and it must not use task-local values of the caller. `charge_time` receives its
+/// part of a polling thread's CPU time, and returns whether its quota permits more.
 pub async fn poll_while_busy<T: Send + 'static>(
     busy_wakes_per_second: u32,
+    charge_time: impl Fn(Duration) -> bool + Clone + Send + Sync + 'static,
     task: impl Future<Output = T> + Send + 'static,
 ) -> T {
-    run_task(&THREADS, busy_wakes_per_second / WINDOWS_PER_SECOND, Box::pin(task)).await
+    run_task(&THREADS, busy_wakes_per_second / WINDOWS_PER_SECOND, charge_time, Box::pin(task))
+        .await
 }
 
 /// `busy_wake_count` is for one [`RATE_WINDOW`].
 async fn run_task<T: Send + 'static>(
     threads: &'static [PollingThread],
     busy_wake_count: u32,
+    charge_time: impl Fn(Duration) -> bool + Clone + Send + Sync + 'static,
     mut task: Pin<Box<impl Future<Output = T> + Send + 'static>>,
 ) -> T {
     loop {
         if let Some(output) = run_until_busy(task.as_mut(), busy_wake_count).await {
             return output;
         }
-        if let Some((reservation, runtime)) = reserve_thread(threads) {
+        if charge_time(Duration::ZERO)
+            && let Some((reservation, runtime)) = reserve_thread(threads)
+        {
+            let charge_time = charge_time.clone();
             let run = async move {
                 THREAD_INDEX.set(Some(reservation.0.index));
-                let output = run_until_quiet(task.as_mut(), busy_wake_count).await;
+                let charge_share =
+                    |time| charge_time(time / reservation.0.task_count.load(Relaxed) as u32);
+                let output = run_until_quiet(task.as_mut(), busy_wake_count, charge_share).await;
                 drop(reservation);
                 output.ok_or(task)
             };
@@ -104,6 +117,11 @@ async fn run_task<T: Send + 'static>(
                 Ok(output) => return output,
                 Err(unfinished_task) => task = unfinished_task,
             }
+        }
+        if !charge_time(Duration::ZERO)
+            && let Ok(output) = time::timeout(DEBT_DELAY, task.as_mut()).await
+        {
+            return output;
         }
     }
 }
@@ -126,11 +144,14 @@ async fn run_until_busy<F: Future>(
     .await
 }
 
+/// Also returns once `charge_time`, which receives the whole thread's CPU time, has returned false.
 async fn run_until_quiet<F: Future>(
     mut task: Pin<&mut F>,
     busy_wake_count: u32,
+    charge_time: impl Fn(Duration) -> bool,
 ) -> Option<F::Output> {
     loop {
+        let start_cpu_time = read_thread_cpu_time();
         let (mut wake_count, mut window) = (0, pin!(time::sleep(RATE_WINDOW)));
         let output = poll_fn(|context| {
             if window.as_mut().poll(context).is_ready() {
@@ -141,7 +162,8 @@ async fn run_until_quiet<F: Future>(
             task.as_mut().poll(context).map(Some)
         })
         .await;
-        if output.is_some() || wake_count < busy_wake_count / 2 {
+        let has_quota = charge_time(read_thread_cpu_time().saturating_sub(start_cpu_time));
+        if output.is_some() || !has_quota || wake_count < busy_wake_count / 2 {
             return output;
         }
     }
@@ -167,8 +189,27 @@ mod tests {
                 time::sleep(RATE_WINDOW / 10).await;
             }
         };
-        run_task(threads, 100, Box::pin(task)).await;
+        run_task(threads, 100, |_| true, Box::pin(task)).await;
         assert_eq!(threads[0].task_count.load(Relaxed), 0);
+    }
+
+    #[tokio::test]
+    async fn charge_a_busy_task_and_stop_polling_at_its_quota() {
+        static CHARGED_NANOS: AtomicUsize = AtomicUsize::new(0);
+        let charge_time = |time: Duration| {
+            CHARGED_NANOS.fetch_add(time.as_nanos() as usize, Relaxed);
+            CHARGED_NANOS.load(Relaxed) == 0
+        };
+        let task = async {
+            while CHARGED_NANOS.load(Relaxed) == 0 {
+                tokio::task::yield_now().await;
+            }
+            for _ in 0..1000 {
+                assert_eq!(get_polling_thread_index(), None);
+                tokio::task::yield_now().await;
+            }
+        };
+        run_task(create_threads(1), 100, charge_time, Box::pin(task)).await;
     }
 
     #[test]

@@ -74,7 +74,7 @@ use std::{
 use futures_util::FutureExt;
 use pagefork_auth::{Authenticator, PublicCertificate};
 use pagefork_membership::{Cluster, Homes};
-use pagefork_platform::Stream;
+use pagefork_platform::{Stream, poll_while_busy};
 use pagefork_protocol::{
     lookup::GetBranch,
     record::{Fork, OrphanContent, Record, RecordOutcome},
@@ -83,7 +83,7 @@ use pagefork_protocol::{
 use pagefork_rpc::Router;
 pub use pagefork_sandbox::{Cgroup, SPAWNER_SUBCOMMAND};
 use pagefork_scheduler::{Isolation, MemoryShare, Stage, StageFutureExt};
-use pagefork_store_client::{BranchAddress, Client};
+use pagefork_store_client::{BranchAddress, Client, TenantQuota};
 use pagefork_types::{MAIN_BRANCH, RequestScope, Result, TenantId, error};
 use quick_cache::sync::Cache;
 use tokio::sync::OnceCell;
@@ -121,6 +121,9 @@ pub use crate::{
 pub const FIRST_BYTE: u8 = 0;
 pub const ALPN_PROTOCOL: &str = "postgresql";
 const MAX_KNOWN_SQLITE_TENANTS: usize = 200_000;
+/// A statement wakes its session two or three times. Above this rate, the wake-ups of idle cores are a large part of
+/// the client's time.
+const BUSY_SESSION_WAKES_PER_SECOND: u32 = 1000;
 
 pub struct PostgresConfig {
     pub options: PostgresOptions,
@@ -294,6 +297,27 @@ impl PostgresService {
             &self.0, stream, client_ip, has_tls, set_tenant,
         ))
         .await;
+    }
+
+    /// Like [`Self::serve_connection`], on a polling thread while the session is busy. Its tenant pays for that.
+    pub async fn serve_and_poll(
+        self,
+        stream: Box<dyn Stream>,
+        client_ip: IpAddr,
+        has_tls: bool,
+        set_tenant: impl FnOnce(TenantId) + Send + 'static,
+    ) {
+        let quota = Arc::<OnceLock<TenantQuota>>::default();
+        let charged_quota = quota.clone();
+        let charge_time = move |time| charged_quota.get().is_some_and(|it| it.charge_polling(time));
+        let serve = async move {
+            let set_tenant = |tenant_id| {
+                quota.get_or_init(|| self.0.client.get_tenant_quota(tenant_id));
+                set_tenant(tenant_id);
+            };
+            self.serve_connection(stream, client_ip, has_tls, set_tenant).await
+        };
+        poll_while_busy(BUSY_SESSION_WAKES_PER_SECOND, charge_time, serve).await;
     }
 
     /// Returns the entries, oldest first, and the number of query nodes that have not responded.

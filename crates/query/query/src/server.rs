@@ -22,7 +22,7 @@ use pagefork_auth::{Actor, Authenticator, parse_bearer_token};
 use pagefork_hrana::{
     ConnectionOwner, ConnectionSlot, ConnectionTable, HranaService, TokenContext,
 };
-use pagefork_platform::{PrefetchedFuture, Stream, TcpConnection, poll_while_busy};
+use pagefork_platform::{PrefetchedFuture, Stream, TcpConnection};
 use pagefork_postgres::PostgresService;
 use prometheus_client::{
     metrics::{counter::Counter, family::Family, gauge::Gauge},
@@ -74,9 +74,6 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(90);
 /// When the node stops, an idle connection stays open this long, so that a busy client learns from a
 /// response that it closes, instead of racing the close with a request.
 const CLOSE_DELAY: Duration = Duration::from_millis(500);
-/// A PostgreSQL statement wakes its session two or three times. Above this rate, the wake-ups of idle cores are a
-/// large part of the client's time.
-const BUSY_SESSION_WAKES_PER_SECOND: u32 = 1000;
 const LINGER_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) struct HttpMetrics {
@@ -302,10 +299,7 @@ async fn serve_connection(
             };
             let (postgres, slot) = (server.postgres.clone(), slot.clone());
             let set_tenant = move |tenant_id| slot.set_owner(ConnectionOwner::Tenant(tenant_id));
-            let serve = async move {
-                postgres.serve_connection(stream, client_ip, has_tls, set_tenant).await
-            };
-            Box::pin(poll_while_busy(BUSY_SESSION_WAKES_PER_SECOND, serve)).await;
+            Box::pin(postgres.serve_and_poll(stream, client_ip, has_tls, set_tenant)).await;
             return Ok(());
         }
     };

@@ -75,17 +75,20 @@ async fn delay_restaging(
 impl Branch {
     pub fn start_commit_tasks(self: &Arc<Self>) {
         for domain in [Domain::Wal, Domain::Data] {
-            let branch = self.clone();
-            let task = self.cpu_meter.clone().measure_task(async move {
+            let (branch, meter, quota) = (self.clone(), self.cpu_meter.clone(), self.quota.clone());
+            let task = async move {
                 let commits = branch.fenced.run_until_cancelled(branch.run_commits(domain));
                 if let Some(Err(error)) = commits.await {
                     branch.fence_branch(error);
                 }
-            });
-            match domain {
-                Domain::Wal => tokio::spawn(poll_while_busy(BUSY_WAKES_PER_SECOND, task)),
-                _ => tokio::spawn(task),
             };
+            if domain == Domain::Wal {
+                let charge_time = move |time| quota.charge_polling(time);
+                let task = poll_while_busy(BUSY_WAKES_PER_SECOND, charge_time, task);
+                tokio::spawn(meter.measure_task(task));
+            } else {
+                tokio::spawn(meter.measure_task(task));
+            }
         }
     }
 

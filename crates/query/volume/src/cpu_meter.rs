@@ -10,9 +10,9 @@ use std::{
     time::Duration,
 };
 
+use pagefork_platform::read_thread_cpu_time;
 use pagefork_protocol::quota::Rate;
 use pagefork_store_client::TenantQuota;
-use rustix::time::{ClockId, clock_gettime};
 
 /// Less is accumulated, because all of a tenant's branches share its quota's lock.
 const MIN_CHARGE_NANOS: u64 = 1_000_000;
@@ -47,10 +47,6 @@ impl ThreadMeter {
 pub(crate) struct CpuMeter {
     quota: TenantQuota,
     uncharged_nanos: AtomicU64,
-}
-
-fn read_thread_cpu_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
 }
 
 impl CpuMeter {

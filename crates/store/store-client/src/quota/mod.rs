@@ -174,6 +174,12 @@ impl TenantQuota {
         state.unreported_usage.used[rate] += cost;
     }
 
+    /// Charges the CPU time of [`pagefork_platform::poll_while_busy`]. Returns false if the tenant is in debt.
+    pub fn charge_polling(&self, cpu_time: Duration) -> bool {
+        self.charge_work(Rate::SqlCpuMicros, cpu_time.as_micros() as u64);
+        !self.get_local_rate(Rate::SqlCpuMicros).1
+    }
+
     pub fn add_meters(&self, is_throwaway: bool, values: BranchMeters) {
         let mut state = self.lock_for_use();
         let meters = state.unreported_meters.get_mut(is_throwaway);
