@@ -14,6 +14,7 @@ use std::{
 use bytes::Bytes;
 use pagefork_scheduler::{MemoryClass, MemoryShare};
 use pagefork_types::{PageNumber, PageRange};
+use rustc_hash::FxHashSet;
 
 use crate::{
     format::{PAGE_BYTES, PAGE_SIZE, Role},
@@ -65,7 +66,7 @@ pub struct DirtyPages {
     budget: Arc<MemoryBudget>,
     pages: BTreeMap<PageNumber, Location>,
     memory_page_count: usize,
-    overwrite_count: u64,
+    overwritten_page_numbers: FxHashSet<PageNumber>,
     excess_page_numbers: BTreeSet<PageNumber>,
     /// The end of each range by its start. No two ranges overlap or touch.
     discards: BTreeMap<PageNumber, PageNumber>,
@@ -81,7 +82,7 @@ impl DirtyPages {
             budget,
             pages: BTreeMap::new(),
             memory_page_count: 0,
-            overwrite_count: 0,
+            overwritten_page_numbers: FxHashSet::default(),
             excess_page_numbers: BTreeSet::new(),
             discards: BTreeMap::new(),
             spill_file: None,
@@ -99,9 +100,13 @@ impl DirtyPages {
         self.pages.len() as u64 * PAGE_BYTES
     }
 
-    /// Returns the size of the writes that have replaced one of these pages.
+    /// Returns the size of the pages that have been written more than once.
     pub fn get_overwritten_bytes(&self) -> u64 {
-        self.overwrite_count * PAGE_BYTES
+        self.overwritten_page_numbers.len() as u64 * PAGE_BYTES
+    }
+
+    pub fn is_overwritten(&self, page_number: PageNumber) -> bool {
+        self.overwritten_page_numbers.contains(&page_number)
     }
 
     /// Ascending.
@@ -135,7 +140,9 @@ impl DirtyPages {
 
     pub(crate) fn write_page(&mut self, page_number: PageNumber, page: Bytes) {
         let old_location = self.pages.get_mut(&page_number);
-        self.overwrite_count += u64::from(old_location.is_some());
+        if old_location.is_some() {
+            self.overwritten_page_numbers.insert(page_number);
+        }
         if let Some(Location::Memory(old_page)) = old_location {
             *old_page = page;
             return;
@@ -226,6 +233,7 @@ impl DirtyPages {
     pub(crate) fn discard_pages(&mut self, mut range: PageRange) {
         while let Some((&page_number, _)) = self.pages.range(range.clone()).next() {
             self.remove_page(page_number);
+            self.overwritten_page_numbers.remove(&page_number);
         }
         if self.free_slots.len() == self.slot_count as usize {
             (self.spill_file, self.slot_count, self.free_slots) = (None, 0, Vec::new());

@@ -19,6 +19,7 @@ use crate::{
     branch::{Branch, convert_file_error},
     commit_queues::CommitTicket,
     encoding::build_commit,
+    persisted_pages::cache_persisted_pages,
     policy::{Phase, Urgency},
 };
 
@@ -217,6 +218,10 @@ impl Branch {
             queue.committed_count.send_modify(|result| {
                 result.iter_mut().for_each(|committed_count| *committed_count = count);
             });
+            if domain == Domain::Data {
+                // Later commits of WAL have changed none of these pages.
+                cache_persisted_pages(&self.get_snapshot(), &changes.pages).await;
+            }
         }
     }
 

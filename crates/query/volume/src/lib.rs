@@ -18,6 +18,7 @@ mod file_server;
 mod init_forks;
 mod ownership;
 mod pending_prefetches;
+mod persisted_pages;
 mod pinning;
 mod policy;
 mod prefetch;

@@ -158,6 +158,18 @@ impl Snapshot {
         self.look_up_entry(page_number).ok()
     }
 
+    /// Does nothing if the page is cached. `page` must be its content in this snapshot.
+    pub fn cache_page(&self, page_number: PageNumber, page: Bytes, compresses_page: bool) {
+        let SnapshotState { client, tenant_id, info, .. } = &*self.0;
+        if let Err(Resolution { position, .. }) = self.look_up_entry(page_number) {
+            let entry = match compresses_page {
+                true => CachedPage::new(info.engine, &page, None),
+                false => CachedPage::from_uncompressed(page),
+            };
+            client.0.cache.insert((*tenant_id, position), entry);
+        }
+    }
+
     /// Like [`Self::get_cached_page`]. The error saves [`Self::read_missing_page`] a second search.
     pub fn find_cached_page(&self, page_number: PageNumber) -> Result<Bytes, PageMiss> {
         self.look_up_page(page_number).map_err(PageMiss)
