@@ -32,6 +32,7 @@ use crate::{
     request::{Batch, Operation, Request, SqlOperation, Text, parse_json},
     sql_store::{SqlSource, SqlStore},
     stream::{Checkpoint, Stream, create_repeated_commit_error},
+    work_tracker::create_stopping_error,
 };
 
 /// Applies to a stream that is idle on this node.
@@ -317,6 +318,10 @@ fn write_baton_fields(json: &mut JsonBuffer, baton: Option<&str>, base_url: Opti
     json.write_raw("}");
 }
 
+fn is_refusal_of_stopping_node(reply: &Reply) -> bool {
+    reply.status != 200 && reply.body == Reply::from(SqlError::from(create_stopping_error())).body
+}
+
 /// Returns the stream, or the reply of the node that holds it. `may_commit` and `is_rollback` describe
 /// the request.
 async fn resume_stream(
@@ -338,6 +343,8 @@ async fn resume_stream(
         match Box::pin(forwarding::forward_request(service, address, request)).await {
             // The request was not sent. This node can still read, and explains why it cannot write.
             Err(error) if error.code == ErrorCode::Unavailable => {}
+            // This node runs the request, and takes the branch over for a write.
+            Ok(reply) if is_refusal_of_stopping_node(&reply) => {}
             reply => return Ok(Err(reply?)),
         }
     }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use pagefork_types::{Result, ensure};
+use pagefork_types::{Error, Result, error};
 use tokio_util::task::{TaskTracker, task_tracker::TaskTrackerToken};
 
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -60,10 +60,10 @@ impl WorkTracker {
 }
 
 fn check_is_open(tracker: &TaskTracker) -> Result<()> {
-    ensure!(
-        !tracker.is_closed(),
-        Unavailable,
-        "this query node is stopping; send the request to another one"
-    );
-    Ok(())
+    if tracker.is_closed() { Err(create_stopping_error()) } else { Ok(()) }
+}
+
+/// No part of a request that gets it has run.
+pub(crate) fn create_stopping_error() -> Error {
+    error!(Unavailable, "this query node is stopping; send the request to another one")
 }

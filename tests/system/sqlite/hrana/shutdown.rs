@@ -1,7 +1,7 @@
 //! A stopping query node ends every transaction that it lets begin, so it leaves no write lock behind.
 
 use futures_util::future::join_all;
-use pagefork_sdk::Value;
+use pagefork_sdk::{CreateBranchRequest, Value};
 use pagefork_test_support::{TEST_TIMEOUT, wait_until};
 use serde_json::json;
 
@@ -74,5 +74,39 @@ async fn refuse_new_transactions_until_the_open_ones_have_ended() {
     let stop_node = fixture.cluster.stop_node(fixture.get_query_node_id(0));
     tokio::join!(stop_node, finish_transactions).0.unwrap();
     let result = fixture.clients[1].execute_sql("acme", "main", "SELECT id FROM events").await;
+    assert_eq!(result.unwrap().rows, [[Value::Integer(1)]]);
+}
+
+#[tokio::test]
+async fn begin_a_transaction_on_a_pinned_branch_while_its_owner_is_stopping() {
+    let fixture = Fixture::start().await;
+    let [owner, other] = [&fixture.clients[0], &fixture.clients[1]];
+    let request = CreateBranchRequest {
+        pinned: true,
+        ttl_seconds: Some(3600),
+        ..CreateBranchRequest::new("job", "main")
+    };
+    owner.create_branch("acme", &request).await.unwrap();
+    owner.execute_sql("acme", "job", "CREATE TABLE events (id)").await.unwrap();
+    // The first request finds the owner, and the second is forwarded to it.
+    for _ in 0..2 {
+        other.execute_sql("acme", "job", "SELECT * FROM events").await.unwrap();
+    }
+    let mut open_stream = owner.open_stream("acme", "main");
+    open_stream.execute("BEGIN").await.unwrap();
+
+    let write_through_other_node = async {
+        let is_refused =
+            async || owner.open_stream("acme", "main").execute("SELECT 1").await.is_err();
+        wait_until(is_refused, TEST_TIMEOUT).await;
+        let mut stream = other.open_stream("acme", "job");
+        stream.execute("BEGIN IMMEDIATE").await.unwrap();
+        stream.execute("INSERT INTO events VALUES (1)").await.unwrap();
+        stream.execute_and_close("COMMIT").await.unwrap();
+        open_stream.execute_and_close("COMMIT").await.unwrap();
+    };
+    let stop_node = fixture.cluster.stop_node(fixture.get_query_node_id(0));
+    tokio::join!(stop_node, write_through_other_node).0.unwrap();
+    let result = other.execute_sql("acme", "job", "SELECT id FROM events").await;
     assert_eq!(result.unwrap().rows, [[Value::Integer(1)]]);
 }
