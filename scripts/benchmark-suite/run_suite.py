@@ -32,13 +32,14 @@ from tables import (
 POSTGRES = "--engine postgres --postgres-version 15"
 SMALL_DATA = "--tenants 4 --data-megabytes 20 --lifetime-scale 0.2"
 SMALL_JOBS = f"{SMALL_DATA} --warm-up 1 --duration 3"
+SHORT_NOISE = "--phase-seconds 12 --calibration-seconds 4"
 SMALL_NOISE = (
     "--quiet-tenants 20 --quiet-read-rate 100 --quiet-sql-rate 10 --phase-seconds 2 "
     "--calibration-seconds 2 --connections 4 --load-megabytes 50 --scan-megabytes 50 "
     "--storage-cores 0 --phases none,scan-flood"
 )
 # The load generator refuses the arrivals above --max-active-jobs, so a baseline runs saturated.
-SATURATED = "--request-timeout 120 --lifetime-scale 0.5 --warm-up 10 --duration 40"
+SATURATED = "--request-timeout 120 --lifetime-scale 0.5 --warm-up 5 --duration 25"
 
 
 @dataclass(frozen=True)
@@ -60,18 +61,18 @@ BENCHMARKS = {
     ),
     "postgres-job": Benchmark(
         f"branch-jobs {POSTGRES} --follow-urls",
-        "--trial-rates 50,100,150,200 --trial-duration 15 --warm-up 30 --rate 150",
+        "--trial-rates 60,120,180,240 --trial-duration 15 --warm-up 30 --rate 130",
         f"{SMALL_JOBS} --depth 2 --rate 4",
         tabulate_branch_jobs,
     ),
     "file-copy": Benchmark(
-        "branch-jobs --backend copy --max-active-jobs 8 --max-copied-megabytes 40000",
+        "branch-jobs --backend copy --max-active-jobs 6 --max-copied-megabytes 40000",
         f"{SATURATED} --rate 50",
         f"{SMALL_JOBS} --rate 20",
         tabulate_branch_jobs,
     ),
     "template": Benchmark(
-        f"branch-jobs {POSTGRES} --backend template --max-active-jobs 8",
+        f"branch-jobs {POSTGRES} --backend template --max-active-jobs 6",
         f"{SATURATED} --rate 50",
         f"{SMALL_JOBS} --rate 4",
         tabulate_branch_jobs,
@@ -111,9 +112,9 @@ BENCHMARKS = {
         f"{SMALL_DATA} --rate 10 --fault-seconds 2",
         tabulate_failover,
     ),
-    "sqlite-noise": Benchmark("noisy-neighbor", "", SMALL_NOISE, tabulate_noisy_neighbor),
+    "sqlite-noise": Benchmark("noisy-neighbor", SHORT_NOISE, SMALL_NOISE, tabulate_noisy_neighbor),
     "postgres-noise": Benchmark(
-        "noisy-neighbor --noisy-engine postgres", "", SMALL_NOISE, tabulate_noisy_neighbor
+        "noisy-neighbor --noisy-engine postgres", SHORT_NOISE, SMALL_NOISE, tabulate_noisy_neighbor
     ),
 }
 

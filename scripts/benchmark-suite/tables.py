@@ -19,11 +19,13 @@ JOB_COLUMNS = [
 
 
 def tabulate_branch_jobs(report: Report) -> Table:
-    """The last row is the final measurement. The trials before it lack the last four columns."""
+    """The last row is the final measurement. The trials before it have only JOB_COLUMNS."""
+    query_memory_bytes = report["roles"].get("query", {}).get("peak_memory_bytes", 0)
     details = {
         "jobs_per_core_second": report["jobs_per_core_second"],
         "first_row_p50_ms": report["latencies"]["first_row"]["p50_ms"],
         "node_gibibytes": report["peak_memory_bytes"] / 2**30,
+        "query_node_gibibytes": query_memory_bytes / 2**30,
         "instance_gibibytes": report["instance_memory_bytes"] / 2**30,
     }
     return [
