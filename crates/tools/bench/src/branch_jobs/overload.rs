@@ -1,7 +1,8 @@
 //! `pagefork bench overload`: the branch job at multiples of the cluster's capacity.
 //!
 //! The *capacity* is the highest throughput while the load generator limits the active jobs. The overload phases have
-//! no such limit, so only the query nodes refuse jobs. A refused job is not repeated.
+//! no such limit, so only the query nodes refuse jobs. A refused job is not repeated. The same *normal* rate
+//! precedes the first phase and follows the last, which shows how long the cluster needs to recover.
 
 use std::{sync::Arc, time::Duration};
 
@@ -40,6 +41,12 @@ const MIN_GOODPUT_RATIO: f64 = 0.9;
 const MIN_FINISHED_RATIO: f64 = 0.999;
 const MAX_FIRST_ROW_P99_MS: f64 = 100.0;
 const MAX_REFUSAL_P99_MS: f64 = 20.0;
+/// The normal rate, as a multiple of the capacity.
+const NORMAL_RATE_FACTOR: f64 = 0.5;
+const RECOVERY_WINDOW_DURATION: Duration = Duration::from_secs(2);
+/// A window is normal up to this multiple of the medians before the overload. It has too few jobs for a p99.
+const MAX_NORMAL_LATENCY_RATIO: f64 = 2.0;
+const MAX_RECOVERY_SECONDS: f64 = 10.0;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct OverloadOptions {
@@ -49,7 +56,7 @@ pub struct OverloadOptions {
     /// The multiples of the capacity to offer, separated by commas.
     #[arg(long, default_value = "3,10", value_parser = parse_positive_number, value_delimiter = ',')]
     factors: Vec<f64>,
-    /// The measured time of the capacity, and of each factor.
+    /// The measured time of the capacity, of each factor, and of the recovery.
     #[arg(long, default_value = "60", value_parser = parse_seconds, value_name = "SECONDS")]
     duration: Duration,
     /// The time before each of those, in which only failed jobs count.
@@ -74,6 +81,23 @@ pub struct OverloadFigures {
     capacity: f64,
     data_bytes: u64,
     phases: Vec<PhaseFigures>,
+    recovery: RecoveryFigures,
+}
+
+#[derive(Debug, Serialize)]
+struct RecoveryFigures {
+    /// From the end of the overload to the end of the last window that was not normal.
+    seconds: f64,
+    before_overload: NormalRateFigures,
+    windows: Vec<NormalRateFigures>,
+}
+
+#[derive(Debug, Serialize)]
+struct NormalRateFigures {
+    /// Refused or failed.
+    unsuccessful_jobs: u64,
+    first_row: LatencySummary,
+    commit: LatencySummary,
 }
 
 #[derive(Debug, Serialize)]
@@ -124,12 +148,14 @@ pub async fn run_overload(options: OverloadOptions) -> Result<TargetReport<Overl
     ensure!(capacity > 0.0, "no job succeeded within --duration");
     eprintln!("The capacity is {capacity:.1} jobs/s");
     active_jobs.add_permits(Semaphore::MAX_PERMITS / 2);
-    let phases: Vec<_> = (options.factors.iter())
-        .flat_map(|factor| {
-            [options.warm_up, options.duration]
-                .map(|duration| Phase { rate: factor * capacity, duration })
-        })
-        .collect();
+    let create_phase = |factor: f64, duration| Phase { rate: factor * capacity, duration };
+    let mut phases = vec![create_phase(NORMAL_RATE_FACTOR, options.warm_up); 2];
+    for &factor in &options.factors {
+        phases.extend([options.warm_up, options.duration].map(|it| create_phase(factor, it)));
+    }
+    let recovery_index = phases.len();
+    let window_count = options.duration.div_duration_f64(RECOVERY_WINDOW_DURATION).ceil() as usize;
+    phases.extend(vec![create_phase(NORMAL_RATE_FACTOR, RECOVERY_WINDOW_DURATION); window_count]);
     let windows = generator.run_phases(&phases).await?;
     generator.wait_for_jobs().await;
 
@@ -137,15 +163,20 @@ pub async fn run_overload(options: OverloadOptions) -> Result<TargetReport<Overl
     if let Some(first) = &totals.first_wrong_answer {
         bail!("{} wrong answers, such as {first}", totals.wrong_answer_count);
     }
-    let phases: Vec<_> = (options.factors.iter().zip(windows.chunks(2)))
+    let phases: Vec<_> = (options.factors.iter().zip(windows[2..].chunks(2)))
         .map(|(&factor, windows)| PhaseFigures::new(factor, &windows[0], &windows[1]))
         .collect();
     let mut targets: Vec<_> = phases.iter().flat_map(|it| it.list_targets(capacity)).collect();
+    let recovery = RecoveryFigures::new(
+        NormalRateFigures::new(&windows[1]),
+        windows[recovery_index..].iter().map(NormalRateFigures::new).collect(),
+    );
+    targets.push(Target::require_at_most("recovery, s", recovery.seconds, MAX_RECOVERY_SECONDS));
     targets.extend(list_memory_targets(&cluster, &cluster_options)?);
     let verified_pages = totals.get_latency(Step::PageProbe).count;
     Ok(TargetReport::new(
         "overload",
-        OverloadFigures { capacity, data_bytes, phases },
+        OverloadFigures { capacity, data_bytes, phases, recovery },
         verified_pages,
         targets,
     ))
@@ -232,6 +263,31 @@ impl PhaseFigures {
     }
 }
 
+impl NormalRateFigures {
+    fn new(window: &Window) -> Self {
+        let statistics = window.statistics.lock();
+        Self {
+            unsuccessful_jobs: statistics.refusal_count + statistics.failure_count,
+            first_row: statistics.get_latency(Step::FirstRow),
+            commit: statistics.get_latency(Step::Commit),
+        }
+    }
+}
+
+impl RecoveryFigures {
+    fn new(before_overload: NormalRateFigures, windows: Vec<NormalRateFigures>) -> Self {
+        let is_normal = |window: &NormalRateFigures| {
+            window.unsuccessful_jobs == 0
+                && window.first_row.p50_ms
+                    <= MAX_NORMAL_LATENCY_RATIO * before_overload.first_row.p50_ms
+                && window.commit.p50_ms <= MAX_NORMAL_LATENCY_RATIO * before_overload.commit.p50_ms
+        };
+        let window_count = windows.iter().rposition(|it| !is_normal(it)).map_or(0, |it| it + 1);
+        let seconds = window_count as f64 * RECOVERY_WINDOW_DURATION.as_secs_f64();
+        Self { seconds, before_overload, windows }
+    }
+}
+
 fn list_memory_targets(
     cluster: &TemporaryCluster,
     options: &ClusterOptions,
@@ -252,4 +308,32 @@ fn list_memory_targets(
         ));
     }
     Ok(targets)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_figures(
+        (unsuccessful_jobs, first_row_ms, commit_ms): (u64, f64, f64),
+    ) -> NormalRateFigures {
+        let [first_row, commit] = [first_row_ms, commit_ms]
+            .map(|p50_ms| LatencySummary { p50_ms, ..LatencySummary::default() });
+        NormalRateFigures { unsuccessful_jobs, first_row, commit }
+    }
+
+    #[test]
+    fn end_the_recovery_with_the_last_window_that_is_not_normal() {
+        let normal = (0, 30.0, 3.0);
+        for (windows, expected_seconds) in [
+            ([normal, (0, 60.0, 6.0), normal], 0.0),
+            ([(0, 61.0, 3.0), normal, normal], 2.0),
+            ([normal, (0, 30.0, 7.0), normal], 4.0),
+            ([(9, 900.0, 90.0), normal, (1, 30.0, 3.0)], 6.0),
+        ] {
+            let recovery =
+                RecoveryFigures::new(create_figures(normal), windows.map(create_figures).into());
+            assert_eq!(recovery.seconds, expected_seconds, "windows={windows:?}");
+        }
+    }
 }
