@@ -492,7 +492,8 @@ impl RequestContext {
     ) -> Result<RecordOutcome> {
         let state = &self.state;
         self.run_with_key(tenant, key, |access| async move {
-            state.postgres.prepare_record(access.tenant_id, record.strip_precondition()).await;
+            let head_wait =
+                state.postgres.prepare_record(access.tenant_id, record.strip_precondition()).await;
             let append = || idempotency::append_record_once(state, access, record, key);
             let outcome = match (append().await, record.get_new_branch_name()) {
                 (Err(error), Some(name)) if error.code == ErrorCode::LockTimeout => {
@@ -502,7 +503,10 @@ impl RequestContext {
                 }
                 (result, _) => result?,
             };
-            state.postgres.complete_record(record.strip_precondition(), &outcome).await?;
+            state
+                .postgres
+                .complete_record(record.strip_precondition(), &outcome, head_wait)
+                .await?;
             Ok(outcome)
         })
         .await
