@@ -209,11 +209,12 @@ pub async fn stop_idle_instances(major_version: u8) -> TestResult {
 pub async fn bound_instances_and_connections(major_version: u8) -> TestResult {
     let arguments = ["--postgres-max-instances=4"];
     let fixture = Fixture::start_with_arguments(major_version, &arguments).await?;
-    for name in ["a", "b", "c"] {
+    for name in ["a", "b", "c", "d", "e"] {
         fixture.fork_branch("main", name, None).await;
     }
     // The second evicts the idle instance of `main`.
     let (first, second) = (fixture.connect(0, "a").await, fixture.connect(0, "b").await);
+    let _peer_sessions = (fixture.connect(1, "d").await, fixture.connect(1, "e").await);
     let connect = async || connect_url(&fixture.format_url(0, "c"), &fixture.token).await;
     assert_contains(&describe_error(connect().await), "53300 the tenant has connections to 2");
     drop(first);
@@ -230,20 +231,23 @@ pub async fn bound_instances_and_connections(major_version: u8) -> TestResult {
 
 /// The tenant can have two instances on each node.
 pub async fn start_on_a_peer_beyond_the_instance_limit(major_version: u8) -> TestResult {
-    let arguments = ["--postgres-max-instances=4"];
-    let fixture = Fixture::start_with_node_counts(major_version, &arguments, 1, 4).await?;
-    let names = ["a", "b", "c", "d"];
-    for name in names {
-        fixture.fork_branch("main", name, None).await;
-    }
-    let mut sessions = Vec::new();
-    for name in names {
-        // A peer that answers late is passed over for 5 s.
-        let connect = async || connect_url(&fixture.format_url(0, name), &fixture.token).await;
-        sessions.push(retry_until_success(connect, TEST_TIMEOUT).await);
-    }
-    for session in &sessions {
-        assert_eq!(run_query(session, "SELECT 1").await, "1");
+    for node_count in [2, 4] {
+        let arguments = ["--postgres-max-instances=4"];
+        let fixture =
+            Fixture::start_with_node_counts(major_version, &arguments, 1, node_count).await?;
+        let names = ["a", "b", "c", "d"];
+        for name in names {
+            fixture.fork_branch("main", name, None).await;
+        }
+        let mut sessions = Vec::new();
+        for name in names {
+            // A peer that answers late is passed over for 5 s.
+            let connect = async || connect_url(&fixture.format_url(0, name), &fixture.token).await;
+            sessions.push(retry_until_success(connect, TEST_TIMEOUT).await);
+        }
+        for session in &sessions {
+            assert_eq!(run_query(session, "SELECT 1").await, "1");
+        }
     }
     Ok(())
 }

@@ -97,8 +97,8 @@ impl Homes {
         has_room: bool,
     ) -> Option<String> {
         let (routes, own_load) = (self.get_routes(), self.local_node.measure_load());
-        if routes.keeps_work(own_load) || own_load?.start_level < MIN_MOVING_START_LEVEL && has_room
-        {
+        let has_few_starts = own_load?.start_level < MIN_MOVING_START_LEVEL;
+        if has_room && (has_few_starts || routes.keeps_work(own_load)) {
             return None;
         }
         // Without a load, this node is no candidate.
