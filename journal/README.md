@@ -33,10 +33,12 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [How a page read waits for the disk](decisions/disk-reads.md)
 - [Garbage collection](decisions/garbage-collection.md)
 - [Garbage collection whose cost follows change](decisions/collection-cost-follows-change.md)
+- [Merging less while forks live for minutes](decisions/lazy-merges.md)
 - [Keeping a storage node within its memory budget](decisions/storage-memory.md)
 - [One ledger of a storage node's disk space](decisions/storage-space-ledger.md)
 - [Full disks](decisions/full-disks.md)
 - [Repairing many small segments](decisions/batched-repair.md)
+- [Why a repair reached an eighth of its limit](decisions/repair-and-stalls.md)
 - [Verifying a replica whose disk may be old](decisions/replica-generations.md)
 - [Comparing replicas](decisions/replica-verification.md)
 

@@ -37,3 +37,10 @@ and page checksums stay valid. The comparison names that replica, also after the
 visible only through a child.
 
 A mismatch is reported and not repaired: it means a bug, and the evidence is worth more than the automation.
+
+## On many nodes
+
+On [48 storage nodes](../measurements/production-shape.md#what-stands-in-the-way), only 13 were reading. A response checked eight segments at a time and took their results in order, so one large segment held up the next ones.
+
+It now runs two segments for each storage node, in any order, and at most four checks on one node. It starts segments for 20 s instead of 5, because nodes become idle while it waits for the last ones.
+The cursor still names a prefix, so the API is unchanged. A response covers one log partition, and so one cell.

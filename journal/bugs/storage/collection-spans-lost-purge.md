@@ -12,6 +12,6 @@
 
 **Test.** `compaction::discard_a_collection_during_which_the_log_has_lost_a_purge` in the storage node's tests. It failed before, with `position_not_retained`; the wrong pages were not reproduced on a node.
 
-**Cost.** A change of leader or a tenant's move wastes the running merges of 4 MiB or more.
+**Cost.** A change of leader or a tenant's move wasted the running merges of 4 MiB or more. A [later change](../../decisions/lazy-merges.md) discards only those that have dropped what the new leader may retain.
 
 **Not covered.** A collection that ends before the node learns of the new term still applies the confirmed purge. The branch then gives `position_not_retained`, as after one before the rollback.
