@@ -2,7 +2,7 @@
 """Draws the plots of docs/reference/performance.md. Needs Matplotlib.
 
 DIRECTORY has suite.jsonl, which is the output of run_suite.py, and machines.csv, which has one row
-for each run on separate machines. The SVG files are written beside them.
+for each size of a cluster. The SVG files are written beside them.
 """
 
 import argparse
@@ -20,7 +20,7 @@ Row = dict[str, Any]
 
 LATENCY_LIMIT_MS = 20
 POSTGRES_FIRST_ROW_LIMIT_MS = 250
-FIRST_ROW_COLOR, COMMIT_COLOR, PAGE_READ_COLOR = "#0072b2", "#d55e00", "#009e73"
+BLUE, ORANGE, GREEN = "#0072b2", "#d55e00", "#009e73"
 REFERENCE_LINE_STYLE: dict[str, Any] = {"color": "#666666", "linestyle": "--", "linewidth": 1}
 NUMBER_FORMAT = StrMethodFormatter("{x:,g}")
 
@@ -51,9 +51,9 @@ def draw_latency_plot(rows: list[Row], title: str, limits_ms: list[int], path: P
     *trials, full_run = rows
     trials.sort(key=lambda trial: trial["rate"])
     for column, label, color in [
-        ("first_row_p99_ms", "First row", FIRST_ROW_COLOR),
-        ("commit_p99_ms", "Commit", COMMIT_COLOR),
-        ("page_read_p99_ms", "Page read", PAGE_READ_COLOR),
+        ("first_row_p99_ms", "First row", BLUE),
+        ("commit_p99_ms", "Commit", ORANGE),
+        ("page_read_p99_ms", "Page read", GREEN),
     ]:
         rates, latencies = [it["rate"] for it in trials], [it[column] for it in trials]
         axes.plot(rates, latencies, marker="o", markersize=4, color=color, label=label)
@@ -71,16 +71,20 @@ def draw_latency_plot(rows: list[Row], title: str, limits_ms: list[int], path: P
 
 
 def draw_machine_plot(rows: list[Row], path: Path) -> None:
-    figure = Figure(figsize=(7.5, 3.4), layout="constrained")
+    figure = Figure(figsize=(7.5, 4.2), layout="constrained")
     axes = figure.subplots()
     machine_counts = [int(row["machines"]) for row in rows]
-    rates = [float(row["jobs_per_second"]) for row in rows]
-    axes.plot(machine_counts, rates, marker="o", color=FIRST_ROW_COLOR, label="Measured")
-    for point in zip(machine_counts, rates, strict=True):
-        axes.annotate(f"{point[1]:,.0f}", point, (8, -7), textcoords="offset points")
-    proportional_rate = rates[0] * machine_counts[-1] / machine_counts[0]
-    label = f"Proportional to\n{machine_counts[0]} machines"
-    axes.plot([0, machine_counts[-1]], [0, proportional_rate], label=label, **REFERENCE_LINE_STYLE)
+    for column, label, color, label_offset in [
+        ("highest_jobs_per_second", "Highest measured", ORANGE, (-4, 5)),
+        ("jobs_per_second_within_limits", "Within the\nlatency limits", BLUE, (24, -7)),
+    ]:
+        rates = [int(row[column]) for row in rows]
+        axes.plot(machine_counts, rates, marker="o", markersize=4, color=color, label=label)
+        for point in zip(machine_counts, rates, strict=True):
+            text = f"{point[1]:,}"
+            axes.annotate(text, point, label_offset, textcoords="offset points", ha="right")
+    axes.margins(0.1)
+    axes.set_xticks([0, *machine_counts])
     axes.set_ylim(bottom=0)
     format_axes(axes, "The SQLite branch job", "Machines", "Verified jobs per second")
     save_figure(figure, path)
