@@ -2,6 +2,8 @@
 # Runs one machine's part of the branch job on many machines. Start it on each with any remote execution tool.
 #
 # Usage: machine.sh COMMAND BINARY INVENTORY HOST SECRET_FILE DATA_DIRECTORY OUTPUT_DIRECTORY [FLAG...]
+#   check          Loads every core, and fails if the hypervisor withholds over MAX_STOLEN_PERCENT (15) of the time.
+#                  Replace such a machine before the run.
 #   start          Starts the machine's node, and samplers of its load and space. All run in the background.
 #   restart        Waits until the node is safe to stop, stops it with SIGTERM, and starts it again.
 #   stop           Kills what `start` has started.
@@ -16,7 +18,7 @@
 # Clients use no TLS, so use a private network. Afterwards, give all output directories to summarize.py.
 set -euo pipefail
 
-readonly RPC_PORT=7710 HTTP_PORT=7700 SAMPLE_INTERVAL_SECONDS=2 SPACE_INTERVAL_SECONDS=10
+readonly RPC_PORT=7710 HTTP_PORT=7700 SAMPLE_INTERVAL_SECONDS=2 SPACE_INTERVAL_SECONDS=10 CHECK_SECONDS=10
 
 if (($# < 7)); then
   sed -n '2,/^set /s/^# \?//p' "$0" >&2
@@ -53,6 +55,19 @@ sample_space() {
       "$(awk '/MemAvailable/ { print $2 }' /proc/meminfo)"
     sleep "$SPACE_INTERVAL_SECONDS"
   done
+}
+
+# The load sleeps between short bursts, as a node does. A hypervisor delays such wake-ups more than a busy loop.
+check_stolen_time() {
+  local first_ticks
+  first_ticks=$(head -1 /proc/stat)
+  # shellcheck disable=SC2016 # The program is Perl's.
+  seq "$(nproc)" | xargs -P0 -I{} timeout "$CHECK_SECONDS" \
+    perl -e 'while (1) { $count++ for 1 .. 20000; select undef, undef, undef, 0.001 }' || true
+  { echo "$first_ticks" && head -1 /proc/stat; } | awk -v limit="${MAX_STOLEN_PERCENT:-15}" '
+    { total = $2 + $3 + $4 + $5 + $6 + $7 + $8 + $9 - total; stolen = $9 - stolen }
+    END { printf "%.0f%% stolen\n", 100 * stolen / total; exit 100 * stolen > limit * total }
+  '
 }
 
 start_node() {
@@ -104,6 +119,7 @@ mkdir -p "$output_directory"
 ulimit -n "$(ulimit -Hn)"
 
 case $command in
+  check) check_stolen_time | sed "s/^/$host: /" ;;
   start)
     (($# == 0)) || { echo "error: start takes no FLAG; put the node's flags into its line of INVENTORY" >&2 && exit 2; }
     echo "$host $role $(nproc)" >"$output_directory/machine.txt"

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Runs `bench production` on the machines of INVENTORY. During the peak it restarts every node in turn, and then kills
-# those in the failure domain of the first query node. Last, it verifies the replicas.
+# those in the failure domain of the first query node. Last, it verifies the replicas. It starts nothing if a machine
+# fails the `check` of machine.sh.
 #
 # Usage: production.sh REMOTE_SHELL BINARY INVENTORY SECRET_FILE DATA_DIRECTORY OUTPUT_DIRECTORY [BENCHMARK_FLAG...]
 #
@@ -34,6 +35,7 @@ sleep_until() {
 readonly GENERATOR='$2 == "generator"' NODES='$2 != "generator"'
 lost_domain=$(awk '$2 == "query" { print $3; exit }' "$inventory")
 
+run_on_hosts 1 0 check
 trap 'run_on_hosts 1 0 stop' EXIT
 run_on_hosts 1 0 start
 run_on_hosts "$GENERATOR" 1 production "$@" &

@@ -38,8 +38,8 @@ if [[ $1 == production ]]; then
   # shellcheck disable=SC2016 # It is the text of a script.
   printf '#!/bin/sh\nshift\nexec "$@"\n' >"$directory/local-shell"
   chmod +x "$directory/local-shell"
-  "$script_directory/production.sh" "$directory/local-shell" "$binary" "$directory/inventory" "$directory/join-secret" \
-    "$directory/data" "$output_directory" "${@:2}"
+  MAX_STOLEN_PERCENT=100 "$script_directory/production.sh" "$directory/local-shell" "$binary" \
+    "$directory/inventory" "$directory/join-secret" "$directory/data" "$output_directory" "${@:2}"
 else
   run_on_hosts . start
   run_on_hosts generator generate "$@"

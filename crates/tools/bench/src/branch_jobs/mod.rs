@@ -67,6 +67,8 @@ use crate::{
 
 const PEAK_RATE: f64 = 500.0;
 const RATE_BEFORE_PEAK: f64 = 17.0;
+/// After the peak, as many jobs end concurrently as have arrived in this time.
+const ENDING_JOB_SECONDS: f64 = 1.0;
 /// A rate that passed its trial can fail the longer run. The next attempt uses this share of it.
 const CONFIRMATION_BACKOFF: f64 = 0.85;
 const MAX_CONFIRMATION_COUNT: usize = 4;
@@ -194,13 +196,14 @@ async fn run_jobs(
     let mut unmet_conditions = options.list_unmet_conditions()?;
     let early_end = CancellationToken::new();
     let _stop_arrivals_on_drop = early_end.clone().drop_guard();
+    let active_jobs = Arc::new(Semaphore::new(options.max_active_jobs as usize));
     let context = JobContext {
         data_set: options.data_set.clone(),
         target,
         request_timeout: options.request_timeout,
         tenants,
         lifetime_scale: options.get_lifetime_scale(),
-        active_jobs: Arc::new(Semaphore::new(options.max_active_jobs as usize)),
+        active_jobs: active_jobs.clone(),
         accesses_parent_after_fork: false,
         early_end: early_end.clone(),
     };
@@ -210,7 +213,12 @@ async fn run_jobs(
     let mut run = Run { options, generator, trials: Vec::new(), periods: Vec::new() };
     let windows = match (options.profile, options.rate) {
         (Profile::Peak, rate) => {
-            let windows = run.run_peak(rate.unwrap_or(PEAK_RATE)).await?;
+            let rate = rate.unwrap_or(PEAK_RATE);
+            let windows = run.run_peak(rate).await?;
+            // All live jobs now send their last read, and on PostgreSQL each starts an instance.
+            let ending_job_count = (rate * ENDING_JOB_SECONDS).ceil() as u32;
+            let unused_count = options.max_active_jobs.saturating_sub(ending_job_count);
+            active_jobs.acquire_many(unused_count).await?.forget();
             early_end.cancel();
             windows
         }

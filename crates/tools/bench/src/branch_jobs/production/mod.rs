@@ -30,6 +30,7 @@ use crate::harness::Interrupt;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
 const SAMPLES_PER_PROGRESS_LINE: u64 = 6;
+const START_FILE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A load outlasts a restart or a lost node.
 const LOAD_RETRY_DURATION: Duration = Duration::from_secs(300);
 /// Together they read up to 200 pages a second of uniformly chosen tenants, nearly all of which are idle.
@@ -117,6 +118,10 @@ async fn measure_groups(
         let loads =
             groups.iter().zip(&loaders).map(|(it, loader)| load_data_set(&it.options, loader));
         let data_sets = try_join_all(loads).await?;
+        eprintln!("The tenants are loaded");
+        while options.start_file.as_ref().is_some_and(|path| !path.exists()) {
+            time::sleep(START_FILE_POLL_INTERVAL).await;
+        }
         let warm_up = groups[0].options.get_warm_up();
         let runs = groups.iter().zip(data_sets).map(|(group, data_set)| async {
             let prober_count = if group.name == "sqlite" { QUIET_PROBER_COUNT } else { 1 };

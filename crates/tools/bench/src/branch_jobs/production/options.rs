@@ -1,6 +1,6 @@
 //! The flags of `production`, and the runs of `branch-jobs` that they stand for.
 
-use std::time::Duration;
+use std::{path::PathBuf, time::Duration};
 
 use anyhow::Result;
 use clap::Parser;
@@ -37,6 +37,9 @@ pub struct ProductionOptions {
     /// The time from the start of the peak until that load begins.
     #[arg(long, default_value = "60", value_parser = parse_seconds, value_name = "SECONDS")]
     pub load_delay: Duration,
+    /// After loading the tenants, wait until this file exists, so that the machines can be checked before the peak.
+    #[arg(long, value_name = "FILE")]
+    pub start_file: Option<PathBuf>,
     /// Do not purge the tenants at the end.
     #[arg(long)]
     pub keep_data: bool,
