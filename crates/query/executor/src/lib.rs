@@ -4,8 +4,8 @@
 //! continues on a background thread, which has a lower priority. Both kinds of poll queue by their tenant's
 //! cost. journal/decisions/sql-isolation.md has the alternatives.
 //!
-//! A short task that resumes precedes its tenant's tasks that have not begun. It may hold a lock, and would otherwise
-//! pass through the whole queue once for each page that it reads.
+//! A short task that has begun precedes its tenant's tasks that have not. It may hold a lock, and would otherwise
+//! pass through the whole queue once for each page that it reads and each slice that it uses.
 //!
 //! Invariant: SQLite never runs on a thread that serves connections. Such a thread polls a small request once, to
 //! decode it and to send its lookup.
@@ -141,9 +141,7 @@ async fn run_slices<F: Future>(
             needs_background || slice.has_yielded && total_duration >= MAX_FOREGROUND_DURATION,
         );
         owner.set_resuming(
-            thread_kind == ThreadKind::Foreground
-                && !slice.has_yielded
-                && total_duration < MAX_FOREGROUND_DURATION,
+            thread_kind == ThreadKind::Foreground && total_duration < MAX_FOREGROUND_DURATION,
         );
         thread_kind = ThreadKind::Foreground;
         futures_util::pending!();

@@ -77,7 +77,7 @@ impl TaskOwner {
         self.is_in_background.load(Relaxed)
     }
 
-    /// Returns whether the task is short, and has begun on a SQL thread and then waited, as for a page.
+    /// Returns whether the task is short, and has begun on a SQL thread.
     pub fn is_resuming(&self) -> bool {
         self.is_resuming.load(Relaxed)
     }

@@ -11,7 +11,7 @@ use std::{
 };
 
 use futures_util::{FutureExt, future::join_all};
-use pagefork_executor::yield_after_slice;
+use pagefork_executor::{check_expiry, yield_after_slice};
 use pagefork_protocol::tenant::Position;
 use pagefork_sqlite::{Arguments, Column, Row, RowVisitor, Session, SqlResult, SqliteEngine};
 use pagefork_store_client::BranchAddress;
@@ -192,6 +192,31 @@ async fn resume_a_short_task_before_its_tenant_begins_others() {
         new_tasks.await
     });
     assert_eq!(tokio::join!(waiting_task, queueing_task).0, 0);
+}
+
+async fn use_whole_slice() {
+    while !check_expiry() {}
+    tokio::task::yield_now().await;
+}
+
+/// The task's slice expires while 20 new ones of its tenant are runnable.
+#[tokio::test]
+async fn finish_a_short_task_that_yields_before_its_tenant_begins_others() {
+    let store = TestStore::start().await;
+    let engine = store.create_engine(|config| config.thread_count = 1);
+    // The tenant's first full slice waits for its quota.
+    run_task(engine.clone(), 1, use_whole_slice()).await;
+    let task = run_task(engine.clone(), 1, async move {
+        let started_count = Counter::default();
+        let mut new_tasks = pin!(join_all((0..20).map(|_| {
+            let started_count = started_count.clone();
+            run_task(engine.clone(), 1, async move { started_count.0.fetch_add(1, Relaxed) })
+        })));
+        assert!((&mut new_tasks).now_or_never().is_none());
+        use_whole_slice().await;
+        started_count.get_count()
+    });
+    assert_eq!(task.await, 0);
 }
 
 fn get_thread_name() -> String {
