@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use pagefork_types::{NodeId, TenantId};
 
-use super::Homes;
+use super::{Homes, QueryLoad};
 use crate::query_routes::MIN_NODE_COUNT;
 
 /// A node lists all of a tenant's nodes if it receives this many of its requests in a
@@ -12,9 +12,12 @@ use crate::query_routes::MIN_NODE_COUNT;
 const MIN_SPREAD_REQUEST_COUNT: u32 = 100;
 /// This many further nodes can replace slow ones.
 const SPARE_NODE_COUNT: usize = 2;
-/// A node is slow if its [`super::QueryLoad::machine_level`] exceeds the median by this. A client keeps its list for
+/// A node is slow if its [`QueryLoad::machine_level`] exceeds the median by this. A client keeps its list for
 /// long, so the other levels, which change within a second, do not count.
 const MAX_LEVEL_EXCESS: f32 = 0.8;
+/// A [`QueryLoad::read_level`] beyond this does count. Such a node gets few forks, so the requests that these lists send
+/// to it are the cause, and the machine level cannot show that among saturated nodes.
+const MAX_TRANSIENT_READ_LEVEL: f32 = 1.5;
 
 impl Homes {
     /// Returns the nodes that should serve the tenant, best first.
@@ -32,10 +35,14 @@ impl Homes {
                 true => self.local_node.measure_load(),
                 false => self.poll_peer_load(node_id),
             };
-            (node_id, load.map(|load| load.machine_level))
+            (node_id, load.map(compute_lasting_level))
         });
         select_fast_nodes(&Vec::from_iter(nodes), count)
     }
+}
+
+fn compute_lasting_level(load: QueryLoad) -> f32 {
+    load.machine_level + (load.read_level - MAX_TRANSIENT_READ_LEVEL).max(0.0)
 }
 
 /// Returns the first `count` of `nodes` that are not known to be slow. Slow ones fill up [`MIN_NODE_COUNT`].
@@ -52,6 +59,19 @@ fn select_fast_nodes(nodes: &[(NodeId, Option<f32>)], count: usize) -> Vec<NodeI
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn replace_a_saturated_node_only_if_its_reads_queue_far_longer() {
+        let select_nodes = |first_read_level| {
+            let levels = [first_read_level, 1.0, 1.0, 1.0].map(|read_level| {
+                let load = QueryLoad { machine_level: 4.0, read_level, ..QueryLoad::default() };
+                Some(compute_lasting_level(load))
+            });
+            select_fast_nodes(&Vec::from_iter((0..).map(NodeId).zip(levels)), 2)
+        };
+        assert_eq!(select_nodes(2.0), [0, 1].map(NodeId));
+        assert_eq!(select_nodes(4.0), [1, 2].map(NodeId));
+    }
 
     #[test]
     fn replace_only_the_nodes_that_are_slower_than_most() {
