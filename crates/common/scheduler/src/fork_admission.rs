@@ -24,6 +24,13 @@ const IDLE_UPDATE_INTERVAL: Duration = Duration::from_millis(500);
 const MIN_STALL_DURATION: Duration = Duration::from_millis(100);
 /// The target is this plus the pacing interval and the partition's minimum delay, because a longer path also varies more.
 const TARGET_QUEUE_SECONDS: f64 = 0.005;
+/// While the node has free cores, its reads wait for the network or the log. Fewer forks would not shorten a wait that
+/// only varies, so the target then grows by this times the minimum delay beyond [`LOCAL_PATH_SECONDS`].
+const REMOTE_PATH_FACTOR: f64 = 25.0;
+/// A shorter path varies little. A queue there is at a saturated thread, and a larger target would only lengthen it.
+const LOCAL_PATH_SECONDS: f64 = 0.0005;
+/// Bounds that growth, so that a job whose log is overloaded takes a few seconds at most.
+const MAX_REMOTE_QUEUE_SECONDS: f64 = 0.05;
 /// The pressure exceeds 1 only if on average more reads than this are queued.
 const MIN_QUEUE_LENGTH: f64 = 24.0;
 /// A minimum delay is forgotten after one to two of these, because a log leader can move.
@@ -32,7 +39,7 @@ const MIN_DELAY_WINDOW: Duration = Duration::from_secs(15);
 const MAX_PATH_SECONDS: f64 = 0.1;
 /// Well below the capacity of a slow machine with one core, which is about 12 branch jobs a second.
 const MIN_NODE_FORKS_PER_SECOND: f64 = 5.0;
-const MIN_TENANT_FORKS_PER_SECOND: f64 = 5.0;
+pub(crate) const MIN_TENANT_FORKS_PER_SECOND: f64 = 5.0;
 /// A tenant's own target is this multiple of the node's, so that a shared queue is left to the node's limit.
 const TENANT_TARGET_FACTOR: f64 = 1.5;
 /// The time constant with which a tenant's count of admitted forks decays.
@@ -65,6 +72,8 @@ pub struct ReadLoad {
 
 pub struct ForkAdmission {
     target_queue_seconds: f64,
+    /// See [`Self::set_cpu_headroom`].
+    cpu_headroom: f64,
     update_time: Instant,
     /// The update after a stall waits until this time, so that its interval includes the stalled reads.
     deferred_update_time: Option<Instant>,
@@ -90,6 +99,7 @@ impl ForkAdmission {
     pub fn new(now: Instant, pacing_interval: Duration) -> Self {
         Self {
             target_queue_seconds: TARGET_QUEUE_SECONDS + pacing_interval.as_secs_f64(),
+            cpu_headroom: 0.0,
             update_time: now,
             deferred_update_time: None,
             samples: FxHashMap::default(),
@@ -102,6 +112,11 @@ impl ForkAdmission {
             load_level: 0.0,
             had_samples: false,
         }
+    }
+
+    /// `cpu_headroom` is 0 if the node's cores are saturated, and 1 if they cannot be the cause of a queue.
+    pub fn set_cpu_headroom(&mut self, cpu_headroom: f64) {
+        self.cpu_headroom = cpu_headroom;
     }
 
     pub fn record_start_delay(
@@ -189,7 +204,10 @@ impl ForkAdmission {
             minimums[0] = minimums[0].min(samples.min_seconds);
             let min_seconds = minimums[0].min(minimums[1]).min(MAX_PATH_SECONDS);
             let queue_seconds = (samples.sum_seconds / samples.count - min_seconds).max(0.0);
-            let delay_ratio = queue_seconds / (self.target_queue_seconds + min_seconds);
+            let remote_seconds = (REMOTE_PATH_FACTOR * (min_seconds - LOCAL_PATH_SECONDS))
+                .clamp(0.0, MAX_REMOTE_QUEUE_SECONDS);
+            let delay_ratio = queue_seconds
+                / (self.target_queue_seconds + min_seconds + self.cpu_headroom * remote_seconds);
             // By Little's law.
             let queue_length = queue_seconds * samples.count / seconds;
             delay_ratios.push(delay_ratio);
@@ -339,6 +357,35 @@ mod tests {
         for (rate, expected_rate) in admitted_rates.iter().zip([445.0, 445.0, 100.0, 10.0, 1.0]) {
             assert!((rate / expected_rate - 1.0).abs() < 0.15, "{admitted_rates:?}");
         }
+    }
+
+    /// 3,000 reads a second take 3 to 43 ms, however many forks are admitted.
+    #[test]
+    fn refuse_nothing_because_of_a_varying_network_while_cores_are_free() {
+        let count_refusals = |cpu_headroom| {
+            let mut now = Instant::now();
+            let mut admission = ForkAdmission::new(now, Duration::ZERO);
+            admission.set_cpu_headroom(cpu_headroom);
+            let is_refused = |&index: &u32| {
+                now += STEP / 3;
+                let (tenant_id, delay) = (TenantId((index % 7).into()), STEP * (3 + index % 41));
+                admission.record_start_delay(now, tenant_id, PartitionId(0), delay);
+                index.is_multiple_of(READS_PER_JOB) && !admission.try_admit_fork(now, tenant_id)
+            };
+            (0..90_000).filter(is_refused).count()
+        };
+        assert_eq!(count_refusals(1.0), 0);
+        assert!(count_refusals(0.0) > 1000);
+    }
+
+    #[test]
+    fn bound_the_queue_of_an_overloaded_log_while_cores_are_free() {
+        let mut node = NodeModel::new();
+        node.admission.set_cpu_headroom(1.0);
+        node.run_load(&[600; 5], 15);
+        let Outcome { admitted_rates, max_delay, .. } = node.run_load(&[600; 5], 60);
+        assert!(admitted_rates.iter().sum::<f64>() > 970.0, "{admitted_rates:?}");
+        assert!(max_delay < STEP * 60, "max_delay={max_delay:?}");
     }
 
     #[test]

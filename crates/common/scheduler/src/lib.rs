@@ -3,7 +3,7 @@
 //! [`TokenBucket`] limits one tenant's rate. [`FairQueue`] orders the requests of many tenants by
 //! the cost that each tenant has caused, and [`FairSemaphore`] grants permits in that order.
 //! [`TenantCache`] divides cache space, and [`limiter::Limiter`] a share of a [`MemoryAccount`].
-//! In an overload, [`ForkAdmission`] refuses new jobs, and [`MemoryQueue`]
+//! In an overload, [`ForkAdmission`] and [`PageReadAdmission`] refuse new jobs, and [`MemoryQueue`]
 //! delays statements until their memory is free. [`TimedRequest`] measures what a request waits for.
 
 mod adaptive_rate;
@@ -13,6 +13,7 @@ mod fork_admission;
 pub mod limiter;
 mod memory_account;
 mod memory_queue;
+mod page_read_admission;
 mod stage_times;
 mod stage_totals;
 mod stages;
@@ -26,6 +27,7 @@ pub use memory_account::{AccountLimits, MemoryAccount, MemoryClass, MemoryShare,
 pub use memory_queue::{
     MemoryQueue, MemoryQueueConfig, MemoryRequestKind, MemoryUsage, ReservationId,
 };
+pub use page_read_admission::PageReadAdmission;
 pub use stage_times::{Stage, StageTimes};
 pub use stage_totals::{RequestKind, StageTotal, list_stage_totals, record_request};
 pub use stages::{StageFuture, StageFutureExt, StageMark, TimedRequest};

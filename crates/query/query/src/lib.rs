@@ -166,6 +166,7 @@ pub async fn start_query_node(
         engine: engine.clone(),
         cpu_probe: CpuProbe::start()?.into(),
         machine_load: MachineLoad::new()?.into(),
+        refusals: Default::default(),
     };
     registry.register_collector(Box::new(load_source.clone()));
     let homes =

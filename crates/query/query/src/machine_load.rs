@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use pagefork_types::{Result, error};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use procfs::{CurrentSI, KernelStats};
 use rustix::thread::{CpuSet, sched_getaffinity};
 
@@ -91,6 +91,14 @@ impl MachineLoad {
 
     /// Returns 0 on an idle machine, and 1 more for half the idle time.
     pub fn measure_level(&self) -> f32 {
+        self.update_state().compute_level()
+    }
+
+    pub fn measure_idle_share(&self) -> f32 {
+        self.update_state().idle_share
+    }
+
+    fn update_state(&self) -> MutexGuard<'_, LoadState> {
         let (mut state, now) = (self.state.lock(), Instant::now());
         // A node without a free file descriptor keeps its last level.
         if now - state.sample_time >= SAMPLE_INTERVAL
@@ -98,7 +106,7 @@ impl MachineLoad {
         {
             state.add_sample(now, ticks);
         }
-        state.compute_level()
+        state
     }
 }
 

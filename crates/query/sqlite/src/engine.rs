@@ -109,6 +109,11 @@ impl SqliteEngine {
         self.0.fork_admission.lock().try_admit_fork(Instant::now(), tenant_id)
     }
 
+    /// See [`ForkAdmission::set_cpu_headroom`].
+    pub fn set_cpu_headroom(&self, cpu_headroom: f64) {
+        self.0.fork_admission.lock().set_cpu_headroom(cpu_headroom);
+    }
+
     /// See [`ForkAdmission::measure_load`].
     pub fn measure_load(&self) -> pagefork_scheduler::ReadLoad {
         self.0.fork_admission.lock().measure_load(Instant::now())

@@ -82,6 +82,11 @@ impl HedgePolicy {
         (self.get_hedge_delay(request), caching_id)
     }
 
+    /// Returns about the 97th percentile of recent reads, within the bounds of the hedge delay.
+    pub fn get_slow_read_latency(&self) -> Duration {
+        self.hedge_delay
+    }
+
     fn get_hedge_delay(&self, request: &ReadPages) -> Duration {
         self.hedge_delay + HEDGE_DELAY_PER_PAGE * request.page_numbers.len() as u32
     }

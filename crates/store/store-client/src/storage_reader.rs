@@ -9,8 +9,9 @@ use bytes::Bytes;
 use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use pagefork_membership::Cluster;
 use pagefork_protocol::storage::{MAX_PAGES_PER_READ, ReadPages, parse_applied_lsn};
+use pagefork_scheduler::PageReadAdmission;
 use pagefork_types::{
-    ErrorCode, NodeId, PageBatch, Result, SegmentKey, TenantLayout, ensure, error,
+    ErrorCode, NodeId, PageBatch, Result, SegmentKey, TenantId, TenantLayout, ensure, error,
     verify_page_checksum,
 };
 use parking_lot::Mutex;
@@ -55,6 +56,8 @@ impl DecodedPage {
 pub(crate) struct StorageReader {
     small_reads: ReadChannel,
     bulk_reads: ReadChannel,
+    /// Measures only small reads, because a scan waits for its turn.
+    admission: Mutex<PageReadAdmission>,
 }
 
 impl StorageReader {
@@ -70,7 +73,15 @@ impl StorageReader {
                 hedge_deadlines,
             }
         });
-        Self { small_reads, bulk_reads }
+        Self { small_reads, bulk_reads, admission: PageReadAdmission::new(Instant::now()).into() }
+    }
+
+    pub fn try_admit_fork(&self, tenant_id: TenantId) -> bool {
+        self.admission.lock().try_admit_fork(Instant::now(), tenant_id)
+    }
+
+    pub fn get_slow_read_latency(&self) -> Duration {
+        self.small_reads.policy.lock().get_slow_read_latency()
     }
 
     /// Returns when a part of a response to a bulk read last arrived from one of `replicas`.
@@ -91,7 +102,16 @@ impl StorageReader {
         replicas.sort_unstable();
         replicas.rotate_left(compute_replica_offset(request) % replicas.len());
         let channel = if request.is_bulk() { &self.bulk_reads } else { &self.small_reads };
-        channel.read_pages(request, decoder, replicas).await
+        let start_time = Instant::now();
+        let result = channel.read_pages(request, decoder, replicas, start_time).await;
+        let now = Instant::now();
+        channel.metrics.storage_read_seconds.observe((now - start_time).as_secs_f64());
+        channel.metrics.storage_read_pages.inc_by(request.page_numbers.len() as u64);
+        // Fewer forks would not end an outage.
+        if !request.is_bulk() && result.is_ok() {
+            self.admission.lock().record_latency(now, request.segment.tenant_id, now - start_time);
+        }
+        result
     }
 }
 
@@ -132,8 +152,8 @@ impl ReadChannel {
         request: &ReadPages,
         decoder: PageDecoder<'_>,
         replicas: &mut [NodeId],
+        start_time: Instant,
     ) -> Result<Vec<DecodedPage>> {
-        let start_time = Instant::now();
         let (hedge_delay, caching_id) =
             self.policy.lock().begin_read(request, replicas, start_time);
         let (mut attempt, (sender, hedge_signal)) = (
@@ -141,32 +161,20 @@ impl ReadChannel {
             oneshot::channel(),
         );
         let _ = self.hedge_deadlines.send((start_time + hedge_delay, sender));
-        let result = 'result: {
-            tokio::select! {
-                biased;
-                (node_id, response) = &mut attempt => {
-                    let decode = |batch: &PageBatch| decoder.decode_pages(request, batch);
-                    if let Ok(Ok(pages)) = response.as_ref().map(decode) {
-                        self.policy.lock().record_response(request, node_id, start_time);
-                        break 'result Ok(pages);
-                    }
-                    attempt = std::future::ready((node_id, response)).boxed();
+        tokio::select! {
+            biased;
+            (node_id, response) = &mut attempt => {
+                let decode = |batch: &PageBatch| decoder.decode_pages(request, batch);
+                if let Ok(Ok(pages)) = response.as_ref().map(decode) {
+                    self.policy.lock().record_response(request, node_id, start_time);
+                    return Ok(pages);
                 }
-                _ = hedge_signal => {}
+                attempt = std::future::ready((node_id, response)).boxed();
             }
-            Box::pin(self.race_replicas(
-                request,
-                decoder,
-                replicas,
-                attempt,
-                start_time,
-                hedge_delay,
-            ))
+            _ = hedge_signal => {}
+        }
+        Box::pin(self.race_replicas(request, decoder, replicas, attempt, start_time, hedge_delay))
             .await
-        };
-        self.metrics.storage_read_seconds.observe(start_time.elapsed().as_secs_f64());
-        self.metrics.storage_read_pages.inc_by(request.page_numbers.len() as u64);
-        result
     }
 
     fn send_attempt(&self, node_id: NodeId, request: &ReadPages, is_fallback: bool) -> Attempt {

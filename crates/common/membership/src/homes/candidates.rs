@@ -33,6 +33,9 @@ const COLD_PENALTIES: Range<f32> = 1.25..2.25;
 const PENALTY_DOUBLING_LEVEL: f32 = 4.0;
 /// Added for a node of another partition, whose requests would form small batches.
 const FOREIGN_PENALTY: f32 = 0.25;
+/// A node beyond the width has a cold cache, whose misses delay all readers of busy storage nodes. So this times the
+/// storage level is added to its penalty, and to the margin of the width.
+const STORAGE_PENALTY_FACTOR: f32 = 0.5;
 /// One in this many of a partition's nodes can be replaced by a foreign node that is beyond every width.
 const FOREIGN_NODE_DIVISOR: usize = 4;
 
@@ -65,7 +68,8 @@ impl TenantWidths {
             let members = candidates.iter().filter(|it| it.is_beyond_width == is_beyond_width);
             let levels = members.filter_map(|it| {
                 let is_penalized = it.is_foreign && is_beyond_width;
-                Some(it.compute_level(log_level)? + FOREIGN_PENALTY * f32::from(is_penalized))
+                let penalty = FOREIGN_PENALTY * f32::from(is_penalized) + it.storage_penalty;
+                Some(it.compute_level(log_level)? + penalty)
             });
             let count = levels.clone().count();
             (count > 0).then(|| levels.sum::<f32>() / count as f32)
@@ -91,6 +95,8 @@ pub(super) struct Candidate {
     pub node_id: NodeId,
     /// Added to the node's levels.
     pub penalty: f32,
+    /// The part of `penalty` that is due to the storage nodes' load.
+    storage_penalty: f32,
     pub is_beyond_width: bool,
     pub is_foreign: bool,
     /// `None` without a recent report.
@@ -99,7 +105,14 @@ pub(super) struct Candidate {
 
 impl Candidate {
     pub fn new(node_id: NodeId, penalty: f32) -> Self {
-        Self { node_id, penalty, is_beyond_width: false, is_foreign: false, load: None }
+        Self {
+            node_id,
+            penalty,
+            storage_penalty: 0.0,
+            is_beyond_width: false,
+            is_foreign: false,
+            load: None,
+        }
     }
 
     fn compute_level(&self, log_level: f32) -> Option<f32> {
@@ -120,6 +133,7 @@ pub(super) fn draw_candidates(
     order: &NodeOrder,
     width: f32,
     typical_level: f32,
+    storage_level: f32,
     draw_fraction: impl Fn() -> f32,
 ) -> Vec<Candidate> {
     let (node_count, own_count) = (order.count_nodes(), order.partition_node_ids.len());
@@ -143,12 +157,20 @@ pub(super) fn draw_candidates(
         };
         let (is_beyond_width, is_foreign) = (index >= width, index >= own_count);
         let mut penalty = penalties.start + draw_fraction() * (penalties.end - penalties.start);
+        let storage_penalty = STORAGE_PENALTY_FACTOR * storage_level * f32::from(is_beyond_width);
         if is_beyond_width {
-            penalty += FOREIGN_PENALTY * f32::from(is_foreign);
+            penalty += FOREIGN_PENALTY * f32::from(is_foreign) + storage_penalty;
             penalty *= 1.0 + typical_level / PENALTY_DOUBLING_LEVEL;
         }
         let node_id = order.get_node(index);
-        candidates.push(Candidate { node_id, penalty, is_beyond_width, is_foreign, load: None });
+        candidates.push(Candidate {
+            node_id,
+            penalty,
+            storage_penalty,
+            is_beyond_width,
+            is_foreign,
+            load: None,
+        });
     }
     candidates
 }
@@ -199,7 +221,7 @@ mod tests {
             let node_ids = Vec::from_iter((0..node_count).map(NodeId));
             let (own_ids, foreign_node_ids) = node_ids.split_at(node_ids.len().min(2));
             let order = NodeOrder { partition_node_ids: own_ids.to_vec(), foreign_node_ids };
-            let candidates = draw_candidates(&order, width, 0.0, || fraction);
+            let candidates = draw_candidates(&order, width, 0.0, 0.0, || fraction);
             let drawn_ids =
                 rustc_hash::FxHashSet::from_iter(candidates.iter().map(|it| it.node_id));
             assert_eq!(drawn_ids.len(), candidates.len());
@@ -221,6 +243,25 @@ mod tests {
         assert_eq!(choose_index(QueryLoad { read_level: 5.0, ..QueryLoad::default() }), 0);
         assert_eq!(choose_index(QueryLoad { cpu_level: 1.5, ..QueryLoad::default() }), 0);
         assert_eq!(choose_index(QueryLoad { cpu_level: 5.0, ..QueryLoad::default() }), 1);
+    }
+
+    #[test]
+    fn keep_a_tenant_on_a_busier_node_while_its_storage_nodes_are_slow() {
+        let order =
+            NodeOrder { partition_node_ids: vec![NodeId(0), NodeId(1)], foreign_node_ids: &[] };
+        let place_fork = |storage_level| {
+            let (mut widths, now) = (TenantWidths::default(), Instant::now());
+            let mut candidates = draw_candidates(&order, 1.0, 0.0, storage_level, || 0.5);
+            for (candidate, cpu_level) in candidates.iter_mut().zip([1.5, 0.0]) {
+                candidate.load = Some(QueryLoad { cpu_level, ..QueryLoad::default() });
+            }
+            widths.update_width(TenantId(1), &candidates, 2, now);
+            (
+                choose_candidate(&candidates, 0.0).unwrap().0,
+                widths.get_width(TenantId(1), now) > 1.0,
+            )
+        };
+        assert_eq!([0.0, 3.0].map(place_fork), [(1, true), (0, false)]);
     }
 
     fn update_width(widths: &mut TenantWidths, id: u64, levels: [f32; 2], now: Instant) {

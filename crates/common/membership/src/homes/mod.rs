@@ -35,6 +35,12 @@ pub trait LocalNode: Send + Sync {
 
     /// Returns whether the node has capacity for the work on another fork, and counts the fork if so.
     fn try_admit_fork(&self, work: ForkWork) -> bool;
+
+    /// Returns whether the tenant's storage nodes have capacity for another fork on any home, and counts the fork if so.
+    fn try_admit_tenant(&self, tenant_id: TenantId) -> bool;
+
+    /// Returns 0 while page reads do not queue at the storage nodes, and 1 more for about twice their delay.
+    fn measure_storage_level(&self) -> f32;
 }
 
 #[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]

@@ -95,7 +95,7 @@ fn run_model(node_count: usize, utilization: f32, seconds: u32) -> Outcome {
             let create_load = |cpu_level| QueryLoad { cpu_level, ..QueryLoad::default() };
             let (width, typical_level) =
                 (placer.widths.get_width(tenant_id, now), placer.typical_level);
-            let mut candidates = draw_candidates(order, width, typical_level, draw_fraction);
+            let mut candidates = draw_candidates(order, width, typical_level, 0.0, draw_fraction);
             poll_loads(&mut candidates, typical_level, |node_id| {
                 let report = placer.reports.get(&node_id).filter(|it| now - it.0 < MAX_REPORT_AGE);
                 let level =

@@ -53,6 +53,12 @@ struct Placement {
 }
 
 impl Homes {
+    /// Precedes the placement of a fork. Another home would read more pages from the same storage nodes, so a fork that
+    /// this refuses is offered to none.
+    pub fn try_admit_tenant(&self, tenant_id: TenantId) -> bool {
+        self.local_node.try_admit_tenant(tenant_id)
+    }
+
     /// Returns the home that has admitted a fork, or `None` if the nodes that were asked are overloaded.
     /// A fork with a `permanent_name` prefers that name's home.
     pub async fn place_fork(
@@ -117,7 +123,9 @@ impl Homes {
         let width = self.widths.lock().get_width(tenant_id, Instant::now());
         let draw_fraction = || f32::from(self.environment.random.generate_u64() as u16) / 65536.0;
         let typical_level = self.peers.lock().get_typical_level();
-        draw_candidates(&routes.routes.order_nodes(tenant_id), width, typical_level, draw_fraction)
+        let (order, storage_level) =
+            (routes.routes.order_nodes(tenant_id), self.local_node.measure_storage_level());
+        draw_candidates(&order, width, typical_level, storage_level, draw_fraction)
     }
 
     async fn find_home(

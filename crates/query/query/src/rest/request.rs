@@ -438,6 +438,7 @@ impl RequestContext {
                 needs_instance: !state.postgres.is_known_as_sqlite(tenant_id),
             };
             let home = match reaches_peers {
+                _ if !state.homes.try_admit_tenant(tenant_id) => None,
                 true => state.homes.place_fork(work, permanent_name).await,
                 false => state.homes.admit_local_fork(work),
             };

@@ -386,4 +386,14 @@ impl Client {
     pub fn is_storage_reachable(&self) -> bool {
         !self.0.storage_monitor.get_reachability().is_unreachable
     }
+
+    /// Returns whether the tenant's storage nodes have the capacity for the work that follows another fork.
+    pub fn try_admit_fork(&self, tenant_id: TenantId) -> bool {
+        self.0.storage_reader.try_admit_fork(tenant_id)
+    }
+
+    /// Returns about the 97th percentile of recent small reads from storage nodes, from 5 to 100 ms.
+    pub fn get_slow_page_read_latency(&self) -> std::time::Duration {
+        self.0.storage_reader.get_slow_read_latency()
+    }
 }
