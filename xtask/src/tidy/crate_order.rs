@@ -4,11 +4,9 @@ use std::path::Path;
 
 use cargo_metadata::{DependencyKind, Package};
 
-const GROUPS: [&str; 6] = ["common", "store", "query", "clients", "tools", "testing"];
+use crate::sources::get_group;
 
-pub fn get_group(crate_directory: &Path) -> Option<&str> {
-    crate_directory.parent()?.file_name()?.to_str()
-}
+const GROUPS: [&str; 6] = ["common", "store", "query", "clients", "tools", "testing"];
 
 /// A crate outside the groups comes after all of them.
 fn get_rank(crate_directory: &Path) -> usize {
