@@ -40,7 +40,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 /// Sent first on every connection. Nodes with different versions refuse each other, so a release
 /// that changes a message adds a [`cluster_version::ClusterVersion`] instead.
-pub const PROTOCOL_VERSION: u32 = 13;
+pub const PROTOCOL_VERSION: u32 = 14;
 
 /// A message that is answered with a `Result<Self::Response>`.
 pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
