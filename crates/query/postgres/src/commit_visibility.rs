@@ -19,7 +19,7 @@ use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 use tokio::{task::JoinHandle, time};
 
-use crate::{Service, owner_calls::call_responsive_owner, registry::InstanceKey};
+use crate::{Service, owner_calls::call_responsive_owner};
 
 const VISIBILITY_TIMEOUT: Duration = Duration::from_secs(10);
 /// An owner that does not answer a ping within this time counts as unreachable.
@@ -27,7 +27,7 @@ const PING_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_ACKNOWLEDGED_FORK_COUNT: usize = 4096;
 
 /// The forks that this node has recently acknowledged. Their first starts need not ask their parents' owners again.
-pub struct AcknowledgedForks(Cache<InstanceKey, ()>);
+pub struct AcknowledgedForks(Cache<(TenantId, TimelineId), ()>);
 
 impl Default for AcknowledgedForks {
     fn default() -> Self {
