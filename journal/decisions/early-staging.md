@@ -55,3 +55,12 @@ The change to `randomblob` then took a transaction of 32 MB from 125 to 84 ms of
 A model tester kept a transaction open for 72 s, rolled back, exceeded the storage quota, revoked the token and reset the branch during a load, paused a storage node, and killed the query node. It found no defect.
 After a revocation the staged bytes stay charged until the stage's timeout. A differential test against a local SQLite compared 140 scripts during 15 kills of log and storage nodes.
 Nobody tested the erasure of deleted values beyond the existing tests.
+
+## A later profile
+
+`bench sql` ran twice under `perf` on eight cores, beside other programs on the same disk. It loaded 76 and 113 MB/s, and scanned 322 and 333. In the first run, a local SQLite file reached 74 and 338.
+**That machine could not show either target, and nothing was changed.**
+
+- The load merged nothing, and a storage node wrote each byte once. Its SQL thread computed for 45% of the time.
+- The cold scan used about three of the eight cores, so its four windows in flight probably limit it. A quarter of the storage nodes' samples were page faults, while the scan filled their empty caches.
+  A distance of 2,048 pages is the next thing to try, and was not measured.

@@ -63,3 +63,6 @@ In two pairs that were overloaded at 250 jobs/s, it completed 132 and 127 before
 
 A model tester read the check of the new leader and the choice of layers. It compared 720 reads with a model, during 159 purges and 52 kills of log and storage nodes, and found no defect.
 Its build lacked one clause of that check, which accepts a fork of a live branch's own fork point. It did not combine a merge with a forced recovery or with old log disks; the storage node's tests do the latter.
+
+**The simulator ran 248 new seeds with these changes, against a target of 10,000:** 145 of `faults`, 50 of `scripts` and 53 of `model`. None failed.
+A seed of `faults` takes about 11 s of CPU time in the dev profile, and other programs had priority. The model test of the layers passed 480 seeds with merges that leave out newer layers.
