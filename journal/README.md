@@ -119,6 +119,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [When a PostgreSQL branch changes its owner](decisions/node-leases.md)
 - [Keeping a deposed PostgreSQL owner from answering](decisions/postgres-stale-reads.md)
 - [The PostgreSQL relay](decisions/postgres-relay.md)
+- [Queued page writes, reading ahead and later persists](decisions/postgres-write-queue.md)
 - [The transaction pooler](decisions/postgres-pooling.md)
 
 ### PostgreSQL's features
