@@ -227,6 +227,8 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Where the main job's time goes at full size, at 427a936c](measurements/full-size-427a936c.md)
 - [Placement by delay on separate machines](measurements/placement-on-machines.md)
 - [The user's shape on separate machines](measurements/production-shape.md)
+- [The user's shape, repeated](measurements/production-shape-repeated.md)
+- [The SQLite job on 12 to 100 small machines](measurements/rate-against-machines.md)
 - [How many machines 3 TB need](measurements/sizing.md)
 
 ### Audits and reviews

@@ -56,6 +56,26 @@ The review read the code and tested counterexamples. It did not repeat the bench
 For the last row, `finish_every_started_transaction_while_memory_is_short` ran unoptimized on a busy machine, and signals stopped it for 80% to 92% of the time.
 Before that change, five of eight runs failed 6 to 111 of their 192 transactions. After it, one of eight runs failed 5.
 
+## Which queue more forks would lengthen
+
+On separate machines, nodes [refused](../measurements/production-shape.md#what-stands-in-the-way) 11% of the SQLite forks with a third of their cores idle. The network's varying delay counted as a queue, and refusals do not shorten that.
+On saturated one-core machines, admitted jobs failed nevertheless.
+
+| Change | Result |
+|---|---|
+| A node with idle cores adds 5 ms and 15 times its shortest wait to the target | Rejected. On one machine a saturated socket thread leaves cores idle too. In an overload the median first row took 65 to 78 ms instead of 41 to 58, and 14% to 23% of the admitted jobs outlived a TTL of 6 s after the step |
+| **It adds 25 times what the shortest wait has beyond 0.5 ms** | Kept. In [the repeated run](../measurements/production-shape-repeated.md), no fork was refused. Those machines also had less stolen time |
+| **The limit of PostgreSQL starts uses the same idle share,** instead of the CPU probe, which stolen time raises | Kept. Not measured alone |
+| **A tenant whose page reads average over 50 ms is limited,** by the node that receives its forks | Kept. It made a tenth of the nodes' refusals at 2,800 jobs/s on 100 machines. Only a queue model isolates it, and **it did not end the failures there** |
+| **A short task that has used a slice resumes first** | Kept. It had gone to the end of its tenant's queue, at a ninth of the turns, so migrations and lock holders starved while admission saw prompt first slices. A cheap request can now wait up to 10 ms for each task before it, instead of 1 |
+| **A node whose reads queue for long leaves `query_urls`** | Kept. With the previous row, failed jobs fell from 858 to 6 and 82; [the old build](../measurements/rate-against-machines.md#old-and-new-on-the-same-100-machines) had 393 and 39 |
+
+The local overload was run with both builds at once on four cores each, eight times, at three times a rate of 170 jobs/s, beside other programs' builds. The old build completed 129 to 194 jobs/s and the new one 116 to 204, with means of 149 and 147.
+Their p99 first rows were 170 to 315 and 170 to 317 ms, with medians of 185 and 212. No job failed. Nine earlier pairs, which ran one after the other on eight cores, had medians of 282 and 266 jobs/s, with ranges of 119 to 421 and 197 to 352.
+With a TTL of 6 s, three of them had 0, 12 and 95 failed jobs after the step, against 1, 5 and 0. **So a small loss on one machine is not excluded.**
+
+A model tester read the change. The limit by page reads also follows a delay that forks do not cause, such as a slow disk's, and then falls to its floor.
+
 ## The rules in 0.2.0
 
 An overloaded query node refuses new forks, so that the jobs on existing branches finish at its full speed. The fork then goes to another of the tenant's
@@ -63,14 +83,17 @@ nodes. A node without recent reads cannot tell whether the log is overloaded, so
 `Retry-After`. The commands and the Rust SDK repeat the fork until their timeout, and the CI action for five minutes. A repeated request whose `Idempotency-Key` has an outcome gets that outcome.
 
 The node measures how long SQLite reads wait for their snapshot, their memory and a thread. It is overloaded while over 24 reads wait, and the wait exceeds twice the shortest one plus 5 ms, plus 12 ms divided by the node's cores for batching.
-That must last for about two seconds, or less if the queue grows quickly. Long queries, waits for a lock and PostgreSQL sessions do not count.
+A node with idle cores allows more, from 10% of idle time on. At 30% that is 25 times what the shortest wait has beyond 0.5 ms, and at most 50 ms.
+The overload must last for about two seconds, or less if the queue grows quickly. Long queries, waits for a lock and PostgreSQL sessions do not count.
 
 | Reads wait in | Refused first | Always admitted |
 |---|---|---|
 | Most active tenants | The tenants that fork most | 5 forks a second on the node |
 | A few tenants | Only those tenants | 5 forks a second for each |
 
-For PostgreSQL, the node counts the instances that have been requested and are not ready yet. Its limit is the number that it finishes in a second, or in 250 ms while it has no free core, but at least one per core and at least four. It is overloaded once it has
+On both engines, the node that receives a fork also limits a tenant that has over four small page reads unanswered, with a mean above 50 ms. It admits 5 of its forks a second, and offers the others to no peer.
+
+For PostgreSQL, the node counts the instances that have been requested and are not ready yet. Its limit is the number that it finishes in a second, or in 250 ms while its cores are idle for under a fifth of the time, but at least one per core and at least four. It is overloaded once it has
 stayed at that limit for a second, or reaches it with over four starts per core. That number and the next include the forks of the last two seconds that await their first connection.
 The node then refuses a fork if that many starts would precede the tenant's next one, with tenants taking turns.
 So one tenant's starts cause no refusal for a tenant that has none. The node also refuses a tenant's forks while four of its starts have taken over a second,
@@ -82,7 +105,7 @@ If idle transactions or long queries hold the memory, so that the queue does not
 
 ## What remains
 
-- PostgreSQL sessions, the extension and writes give no delay samples, so an overload of those alone refuses no fork.
+- PostgreSQL sessions, the extension and writes give no delay samples, so an overload of those alone refuses no fork, unless their page reads queue.
 - The node that receives a fork judges only its own load. With over three query nodes, the branch's `url` can name another.
 - A statement that needs over 8 MiB can still reach the memory limit. The limits on request memory and open streams still refuse requests of open transactions.
 - If most of the tenants that read have queues of their own, and there are at least two, the node's limit applies to all tenants:

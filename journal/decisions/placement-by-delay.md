@@ -72,6 +72,14 @@ The log's leader changed in the same period, so that is not the penalties' effec
 
 A start moves by a request that makes the peer the owner, after which the login is forwarded as any other. Forwarding the login itself would have needed a second way to notice a failed peer.
 
+### The storage nodes' load
+
+A cold node's misses cost the storage machines, and the penalties ignored that. Half of a *storage level* is now added to the penalty of every node beyond the width, and to the width's margin.
+That level is the binary logarithm of the placing node's 97th percentile of page reads over 10 ms, less its read level, because its own stalls lengthen both. No message changed.
+
+At 1,500 jobs/s on 100 machines the level was about 1.5. A job made 17.5 to 22.1 page reads in four runs with it, against 20.8 and 22.5 without, and the p99 commit was 188 to 262 ms against 305 and 348.
+[Those builds](../measurements/rate-against-machines.md#old-and-new-on-the-same-100-machines) also differ in their admission. At 2,000 jobs/s the page reads fell by at most 6%, and the capacity did not change.
+
 ## Admission of PostgreSQL forks
 
 The limit was one unfinished start for each core. With round trips of 3 ms a start takes 110 to 250 ms, mostly without a CPU, so a half idle node reached it. The limit is now the number of starts that the

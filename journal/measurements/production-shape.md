@@ -2,6 +2,7 @@
 
 75 machines held 40,000 tenants, a database of 209 GB and 160,805 live forks, through a load of 52 GB, a rolling restart and the loss of a failure domain. **No answer was wrong, and no window kept the limits.**
 The load generator's host withheld 58% of its time, so the latencies that it saw are upper bounds. PostgreSQL alone held 153,711 live forks, also outside the limits, after two fixes in the storage nodes.
+[A later run](production-shape-repeated.md) repeated the whole shape.
 
 ## Questions
 
