@@ -218,6 +218,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [The PostgreSQL branch job without FUSE](measurements/postgres-job-without-fuse.md)
 - [The PostgreSQL branch job at 200 jobs a second](measurements/postgres-job-at-200.md)
 - [The PostgreSQL branch job with the standard tenants, depth and lifetimes](measurements/postgres-job-with-standard-lifetimes.md)
+- [Seven attempts at 200 PostgreSQL jobs a second, and the recovery after an overload](measurements/postgres-job-variants.md)
 
 ### Separate machines
 
