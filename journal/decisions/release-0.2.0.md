@@ -28,6 +28,25 @@ Rolling upgrades are promised from this release on, and CI builds one binary. A 
 
 It refused a field added to `ReadPages`, and accepted [the next release of the rolling upgrade's test](rolling-upgrades.patch), which adds a request, a variant and an extension.
 
+The same listing showed that only one message, `ForwardedTransaction`, had changed since 59a1088b, and no stored type. The protocol version therefore rose to 14, and the formats stayed.
+`tests/releases/0.2.0` was written by a build with 305a51d3's code. No serialized type changed after it.
+
+## Installation outside the checkout
+
+Each binary ran with an empty environment, in a directory outside any checkout, on 8 cores of its own. The builds precede the release's last commits, which did not change the build scripts.
+
+| Installed from | `pagefork demo` | `pagefork demo --engine postgres` |
+|---|---|---|
+| `cargo install --locked --git file://... pagefork` | 330 of 330 jobs verified | 32 of 32 |
+| The archive of `scripts/build-release.sh`, with that binary in `PAGEFORK_BINARY` | 330 of 330 | 32 of 32 |
+
+The archive's checksum matched, and the system's `sqlite3` loaded its extension. Without `PAGEFORK_BINARY`, the script built the instrumented binary, ran the training, and was still
+optimizing the final binary on a saturated machine when this was written. It used conda-forge's `llvm-profdata` 22.1.2.
+
+The first run of the demo shared its cores with a load average of 107, and verified only 37 of 330 jobs. The demo scales TTLs by 0.07, so slow jobs outlived their forks. No answer was wrong, and it exited with 0.
+
+The archive has no `CHANGELOG.md` and no journal, so the manual's links to them lead nowhere in it.
+
 ## The changelog
 
 It had 14,000 words, with about 200 rows of upgrade steps in the order of their fixes. Its entry now has about 700. The steps are in `docs/operations/upgrading.md`: those for everybody as a numbered list,
