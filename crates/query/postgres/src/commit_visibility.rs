@@ -10,36 +10,19 @@ use pagefork_protocol::{
     define_request,
     lookup::GetBranch,
     ownership::{NodeLeaseState, OwnerInfo},
-    tenant::{BranchInfo, Principal},
+    tenant::Principal,
 };
 use pagefork_rpc::Router;
 use pagefork_store_client::BranchAddress;
 use pagefork_types::{Lsn, Result, TenantId, TimelineId, ensure};
-use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
-use tokio::{task::JoinHandle, time};
+use tokio::time;
 
 use crate::{Service, owner_calls::call_responsive_owner};
 
 const VISIBILITY_TIMEOUT: Duration = Duration::from_secs(10);
 /// An owner that does not answer a ping within this time counts as unreachable.
 const PING_TIMEOUT: Duration = Duration::from_secs(1);
-const MAX_ACKNOWLEDGED_FORK_COUNT: usize = 4096;
-
-/// The forks that this node has recently acknowledged. Their first starts need not ask their parents' owners again.
-pub struct AcknowledgedForks(Cache<(TenantId, TimelineId), ()>);
-
-impl Default for AcknowledgedForks {
-    fn default() -> Self {
-        Self(Cache::new(MAX_ACKNOWLEDGED_FORK_COUNT))
-    }
-}
-
-/// A wait for the commits up to a parent's head, which runs while the fork's record is appended.
-pub struct HeadWait {
-    head_lsn: Lsn,
-    task: JoinHandle<bool>,
-}
 
 /// Returns false after [`VISIBILITY_TIMEOUT`].
 #[derive(Serialize, Deserialize)]
@@ -52,45 +35,19 @@ pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
     });
 }
 
-/// Precedes a fork at the head of `parent`. Returns `None` if that head is an ancestor's commit, which does not
-/// identify the timeline.
-pub fn start_head_wait(
-    service: &Arc<Service>,
-    tenant_id: TenantId,
-    parent: &OwnerInfo,
-) -> Option<HeadWait> {
-    let (service, parent, head_lsn) = (service.clone(), parent.clone(), parent.snapshot.lsn);
-    (head_lsn != parent.snapshot.timeline.fork_lsn).then(|| {
-        let wait = async move { wait_for_owner(&service, tenant_id, parent, head_lsn).await };
-        HeadWait { head_lsn, task: tokio::spawn(wait) }
-    })
-}
-
-/// Follows the creation of the timeline of `fork` from `parent`.
+/// Follows a fork of `parent` at `fork_lsn`.
 pub async fn wait_for_parent(
     service: &Service,
     parent: &BranchAddress,
-    fork: &BranchInfo,
-    head_wait: Option<HeadWait>,
+    fork_lsn: Lsn,
 ) -> Result<()> {
-    let deadline = time::Instant::now() + VISIBILITY_TIMEOUT;
-    let new_wait = wait_for_branch(service, parent, fork.fork_lsn);
-    let is_visible = match head_wait.filter(|it| it.head_lsn == fork.fork_lsn) {
-        // A slow append can have used up the timeout of `head_wait`.
-        Some(head_wait) => {
-            head_wait.task.await.unwrap_or(false)
-                || time::timeout_at(deadline, new_wait).await.unwrap_or(false)
-        }
-        None => new_wait.await,
-    };
     ensure!(
-        is_visible,
+        wait_for_owner(service, parent, fork_lsn).await,
         OutcomeUnknown,
         "the request was applied, but its position can have a commit that branch {:?} has not \
          completed within {VISIBILITY_TIMEOUT:?}; repeat it with the same Idempotency-Key",
         parent.name
     );
-    service.acknowledged_forks.0.insert((fork.tenant_id, fork.timeline_id), ());
     Ok(())
 }
 
@@ -102,10 +59,7 @@ pub async fn wait_before_start(
 ) -> Result<()> {
     let (timeline, principal) = (info.snapshot.timeline, Principal::Admin);
     // An earlier start has moved the head.
-    if timeline.parent_id.is_none()
-        || info.snapshot.lsn != timeline.fork_lsn
-        || service.acknowledged_forks.0.remove(&(tenant_id, timeline.id)).is_some()
-    {
+    if timeline.parent_id.is_none() || info.snapshot.lsn != timeline.fork_lsn {
         return Ok(());
     }
     let request = GetBranch { tenant_id, principal, name: info.branch_name.clone() };
@@ -114,7 +68,7 @@ pub async fn wait_before_start(
     let Some(name) = branch.ok().and_then(|branch| branch.parent) else { return Ok(()) };
     let parent = BranchAddress { tenant_id, principal, name };
     ensure!(
-        wait_for_branch(service, &parent, timeline.fork_lsn).await,
+        wait_for_owner(service, &parent, timeline.fork_lsn).await,
         Unavailable,
         "the branch can have a commit that its parent has not completed within {VISIBILITY_TIMEOUT:?}; reconnect"
     );
@@ -122,19 +76,10 @@ pub async fn wait_before_start(
 }
 
 /// Returns false after [`VISIBILITY_TIMEOUT`].
-async fn wait_for_branch(service: &Service, parent: &BranchAddress, fork_lsn: Lsn) -> bool {
+async fn wait_for_owner(service: &Service, parent: &BranchAddress, fork_lsn: Lsn) -> bool {
     // No read of the parent succeeds while this lookup fails.
     let Ok(info) = service.client.find_owner(parent).await else { return true };
-    wait_for_owner(service, parent.tenant_id, info, fork_lsn).await
-}
-
-async fn wait_for_owner(
-    service: &Service,
-    tenant_id: TenantId,
-    info: OwnerInfo,
-    fork_lsn: Lsn,
-) -> bool {
-    let key = (tenant_id, info.snapshot.timeline.id);
+    let key = (parent.tenant_id, info.snapshot.timeline.id);
     let request = WaitForVisibleCommits(key, fork_lsn.min(info.snapshot.lsn));
     match info.owner {
         Some(owner) if owner.address == service.address => wait_locally(service, request).await,

@@ -14,12 +14,7 @@ use pagefork_types::{Result, TenantId, TimelineId};
 use serde::{Deserialize, Serialize};
 use tokio::time::{self, Instant};
 
-use crate::{
-    Service,
-    commit_visibility::{HeadWait, start_head_wait},
-    owner_calls::call_responsive_owner,
-    server::Server,
-};
+use crate::{Service, owner_calls::call_responsive_owner, server::Server};
 
 /// With more WAL than this to replay, a fork starts a checkpoint for later forks. The measurements
 /// behind both sizes are in postgres-forks.md and postgres-lifecycle.md of journal/decisions.
@@ -49,13 +44,11 @@ pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
     });
 }
 
-pub async fn prepare_fork(service: &Arc<Service>, parent: &BranchAddress) -> Option<HeadWait> {
-    let info = service.client.find_owner(parent).await.ok()?;
+pub async fn prepare_fork(service: &Service, parent: &BranchAddress) {
+    let Ok(info) = service.client.find_owner(parent).await else { return };
     if info.snapshot.engine == Engine::Sqlite {
-        service.sqlite_tenants.insert(parent.tenant_id, ());
-        return None;
+        return service.sqlite_tenants.insert(parent.tenant_id, ());
     }
-    let head_wait = start_head_wait(service, parent.tenant_id, &info);
     let request = PrepareFork(parent.tenant_id, info.snapshot.timeline.id);
     match info.owner {
         Some(owner) if owner.address == service.address => {
@@ -73,7 +66,6 @@ pub async fn prepare_fork(service: &Arc<Service>, parent: &BranchAddress) -> Opt
         }
         _ => {}
     }
-    head_wait
 }
 
 async fn prepare_local_fork(service: &Service, PrepareFork(tenant_id, timeline_id): PrepareFork) {

@@ -92,7 +92,6 @@ use tokio_rustls::TlsAcceptor;
 use crate::{
     branch_logs::BranchLogs,
     cancellation::CancelKeys,
-    commit_visibility::AcknowledgedForks,
     descriptor_budget::DescriptorBudget,
     forwarding::ForwardedSessions,
     metrics::Metrics,
@@ -108,7 +107,6 @@ use crate::{
 };
 pub use crate::{
     branch_logs::LogEntry,
-    commit_visibility::HeadWait,
     extensions::DEFAULT_EXTENSIONS,
     installation::{Installation, find_installations, select_installation},
     open_sessions::{BackendReport, ListBackends, TerminateBackend},
@@ -181,7 +179,6 @@ struct Service {
     forwarded_sessions: ForwardedSessions,
     owner_links: OwnerLinks,
     silent_owners: SilentOwners,
-    acknowledged_forks: AcknowledgedForks,
     /// Their forks need no preparation. A tenant's engine never changes.
     sqlite_tenants: Cache<TenantId, ()>,
     metrics: Metrics,
@@ -262,7 +259,6 @@ impl PostgresService {
             forwarded_sessions: ForwardedSessions::default(),
             owner_links: OwnerLinks::default(),
             silent_owners: SilentOwners::default(),
-            acknowledged_forks: AcknowledgedForks::default(),
             sqlite_tenants: Cache::new(MAX_KNOWN_SQLITE_TENANTS),
             metrics: Metrics::register(registry),
         });
@@ -393,9 +389,9 @@ impl PostgresService {
 
     /// Must precede every record from a client. Shortens the first start of a fork at a branch's head.
     /// For a SQLite tenant that the node has seen before, it costs one lookup in memory.
-    pub async fn prepare_record(&self, tenant_id: TenantId, record: &Record) -> Option<HeadWait> {
+    pub async fn prepare_record(&self, tenant_id: TenantId, record: &Record) {
         if self.0.sqlite_tenants.contains_key(&tenant_id) {
-            return None;
+            return;
         }
         // A fork token cannot read its parent, and the lookups reveal nothing to the client.
         let principal = Principal::Admin;
@@ -413,18 +409,16 @@ impl PostgresService {
             }
             _ => None,
         };
-        let parent = BranchAddress { tenant_id, principal, name: parent_name? };
-        Box::pin(fork_preparation::prepare_fork(&self.0, &parent)).count_as(Stage::Instance).await
+        if let Some(name) = parent_name {
+            let parent = BranchAddress { tenant_id, principal, name };
+            let checkpoint = Box::pin(fork_preparation::prepare_fork(&self.0, &parent));
+            checkpoint.count_as(Stage::Instance).await;
+        }
     }
 
     /// Must precede the response to every record from a client. Waits until the source of a fork or a
-    /// reset shows every commit that the new timeline has. `head_wait` is the result of [`Self::prepare_record`].
-    pub async fn complete_record(
-        &self,
-        record: &Record,
-        outcome: &RecordOutcome,
-        head_wait: Option<HeadWait>,
-    ) -> Result<()> {
+    /// reset shows every commit that the new timeline has.
+    pub async fn complete_record(&self, record: &Record, outcome: &RecordOutcome) -> Result<()> {
         let RecordOutcome::Branch { branch, .. } = outcome else { return Ok(()) };
         let source_name = match record {
             _ if branch.engine == Engine::Sqlite => None,
@@ -441,7 +435,7 @@ impl PostgresService {
         let Some(name) = source_name else { return Ok(()) };
         let source =
             BranchAddress { tenant_id: branch.tenant_id, principal: Principal::Admin, name };
-        commit_visibility::wait_for_parent(&self.0, &source, branch, head_wait).boxed().await
+        commit_visibility::wait_for_parent(&self.0, &source, branch.fork_lsn).boxed().await
     }
 }
 

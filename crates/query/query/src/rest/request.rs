@@ -493,8 +493,7 @@ impl RequestContext {
     ) -> Result<RecordOutcome> {
         let state = &self.state;
         self.run_with_key(tenant, key, |access| async move {
-            let head_wait =
-                state.postgres.prepare_record(access.tenant_id, record.strip_precondition()).await;
+            state.postgres.prepare_record(access.tenant_id, record.strip_precondition()).await;
             let append = || idempotency::append_record_once(state, access, record, key);
             let outcome = match (append().await, record.get_new_branch_name()) {
                 (Err(error), Some(name)) if error.code == ErrorCode::LockTimeout => {
@@ -504,10 +503,7 @@ impl RequestContext {
                 }
                 (result, _) => result?,
             };
-            state
-                .postgres
-                .complete_record(record.strip_precondition(), &outcome, head_wait)
-                .await?;
+            state.postgres.complete_record(record.strip_precondition(), &outcome).await?;
             Ok(outcome)
         })
         .await
