@@ -62,8 +62,9 @@ alternately, and the order of the variants rotated. The vCPUs waited 2 to 9 s in
 
 A window's position mattered more than its variant, so gains under 5 ms cannot be seen here. Two runs in memory had stalls of unknown cause in their last three windows, and one of them refused 416 jobs.
 
-Only the fork change was kept, for its round trips. A fork asks its parent's owner about visible commits while its record is appended, and the node that acknowledged it does not ask again before the first start.
+**No variant was kept.** The fork change landed as acdbdc20, for its round trips. With it, a fork asks its parent's owner about visible commits while its record is appended, and the node that acknowledged it does not ask again before the first start.
 That removes three lookups and one call from a job. It saved no measurable CPU time, and its latency on a real network was not measured.
+It was reverted, because a test of commit visibility timed out in 2 of 40 runs with it, for an unknown reason. A later series of 20 runs passed with and without it.
 
 ## What stands in the way
 

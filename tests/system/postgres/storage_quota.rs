@@ -118,7 +118,15 @@ pub async fn initialize_no_empty_branch(major_version: u8) -> TestResult {
     let fixture = Fixture::start(major_version).await?;
     let request = CreateBranchRequest { empty: true, ..CreateBranchRequest::new("empty", "main") };
     fixture.admin.create_branch(TENANT, &request).await.unwrap();
-    exceed_storage_quota(&fixture, &fixture.connect(0, "main").await).await;
+    // A new tenant is so close to the quota that a collection could end the excess.
+    let session = fixture.connect(0, "main").await;
+    let sql =
+        format!("CREATE TABLE items AS SELECT {RANDOM_BYTES} FROM generate_series(1, 10000) AS id");
+    run_query(&session, &sql).await;
+    let is_counted =
+        async || fixture.admin.get_usage(TENANT).await.unwrap().storage_bytes > 2 << 20;
+    wait_until(is_counted, TEST_TIMEOUT).await;
+    exceed_storage_quota(&fixture, &session).await;
     let error = connect_url(&fixture.format_url(1, "empty"), &fixture.token).await.err().unwrap();
     assert_eq!(error.code().map(|code| code.code()), Some("53100"), "{error:?}");
     set_storage_quota(&fixture, 1 << 30).await;
