@@ -2,9 +2,9 @@
 
 A model tester who wrote none of the code recorded clients' requests on SQLite and on PostgreSQL 15 and 18 while nodes failed, and checked the records against
 [the guarantees](../../docs/reference/guarantees.md). It found no lost commit, wrong answer or leak between tenants. It found [two defects](#defects): a restore revived the tokens of a
-retired key, and a pinned fork refused transactions during a rolling restart.
+retired key, and a pinned fork refused transactions during a rolling restart. Both are fixed.
 
-The builds were release builds without LTO. The machine's 32 cores had a load average of 70 to 280 from other work, so the counts are small, and no latency was checked.
+59a1088b was a release build without LTO, and the [later builds](#the-repetition) were development builds. The machine's 32 cores had a load average of 70 to 280 from other work, so the counts are small, and no latency was checked.
 
 ## Method
 
@@ -79,7 +79,52 @@ cached and unlogged sequences was repeated. All 1,224 large objects had their la
 | Defect | Cause | State |
 |---|---|---|
 | Cluster A retires a signing key, and B, which was restored from A earlier, still lists it. After `restore --keep-tokens` of A's newest backup, a new cluster accepts that key's tokens, once it has imported B's keys for any tenant | A cluster that had never imported the key kept no record of its retirement | Fixed in a81f1074 |
-| From 10 s after SIGTERM until its exit, the owner of a pinned SQLite fork refuses each new interactive transaction that another node forwards to it: 107 of 172, and none on an ordinary fork | The forwarding node returns the owner's `unavailable` | Open |
+| From 10 s after SIGTERM until its exit, the owner of a pinned SQLite fork refuses each new interactive transaction that another node forwards to it: 107 of 172, and none on an ordinary fork | The forwarding node returns the owner's `unavailable` | Fixed in 992986bb: 191 of 191 succeed |
+
+## The repetition
+
+Four of the runs were repeated at once on a build that has the fixes, PostgreSQL's write queue and the lazy merges, but not acdbdc20, 49fabd96 or the last changes to admission and scheduling.
+They had 992 acknowledged commits, 3,049 checked reads, 64 forks, 18 restores and 54 faults, and no loss, wrong answer or leak. **Ten requests failed without an injected fault,** at a load average of 130 to 150:
+
+| Requests | Error | Circumstances |
+|---|---|---|
+| 2 | `unavailable` and `outcome_unknown` | Five clusters were starting at once, and the log's leaders kept losing their majority |
+| 1 | `outcome_unknown`, "the reply has expired" | A forwarded request took 12 s |
+| 7 | `53300` for a direct session | At the first, 85 slow requests were open on a branch with 97 sessions |
+
+A lack of CPU time is the likely cause, but no control shows that. The archive did not cover 27 of 45 requested times.
+The rolling upgrade could not be repeated: the build with the second cluster version has the protocol version before 0.2.0.
+
+## Changes that were tested before they landed
+
+| Change | Test | Result |
+|---|---|---|
+| PostgreSQL's write queue, read-ahead and cached persists | 12 runs of concurrent bulk writers, scans and maintenance on tables of up to 288 MB, with 11 kills of both query nodes, 2 killed backends and 7 periods at the storage quota | 1,336 commits, 1,158 snapshots and 60 forks match a ledger. A 13th run reported a lost commit, because the script had counted a rollback |
+| The same, after they had landed | A table of 1,093 MiB is truncated below 1 GiB, extended and updated, on a query node with 20 MiB of free disk space | It matches a model after a kill, and on a fork |
+| Lazy merges, and collections of middle layers | Four walks over forks of several MB, with 44 kills of log nodes and 8 of storage nodes | 720 reads match a model, and the space is freed. No forced recovery overlapped a merge |
+| Commits name their signing key | Three rotations beside 12 writers, with own and imported keys | None of 1,659 valid commits was refused, and none of 3,081 with an ended key applied |
+| An upgrade leaves its source unchanged | Refusals, concurrent repetitions of one key, protected passwords, revocations and restores | As documented |
+
+## Earlier reproduction scripts
+
+They ran on 59a1088b, and the 7 of garbage collection on the build with lazy merges. None shows a regression. After the changes, 28 short ones of PostgreSQL, commits and storage passed again.
+
+| Class | Scripts | Result |
+|---|---|---|
+| Expected to pass | 355 | 352 pass. One expects a fork's unlogged tables to be empty, one no longer reaches its page read, and one outlasted nginx's idle timeout on the busy machine. Corrected copies of all three pass |
+| Cases of the first findings | 20 | 17 pass. One masks an ordinary fork, which the manual replaces with `--detach`, and one has a mock of S3 without range requests. Corrected copies pass. One was not run |
+| Known not to pass | 23 | Two now pass: `upgrade_breaks_idempotent_fork` and `unreachable_owner_keeps_lease`. `cancel_flood_blocks_cancellation` still fails, three show deliberate behavior or a client's fault, and 15 no longer reach their trigger. Two overload scripts were not run |
+| Limits of speed and size | 21 | 15 pass. Five miss their limits, and one could not start its cluster in 120 s |
+
+| Missed limit | Measured |
+|---|---|
+| A backfill takes at most 3.2 times a stock server's CPU time | 4.9 times, before the write queue |
+| A SQLite transaction on an ordinary fork causes at most 0.5 writes of log nodes | 6.7. [Pinned forks](../decisions/pinned-forks.md) address this |
+| 64 forks that run one migration write at most 8 times its bytes | 192 times. [Setup keys](../decisions/setup-keys.md) address this |
+| An empty PostgreSQL tenant writes at most 500,000 bytes | [873,087](../decisions/postgres-base-image.md) |
+| Busy tenants at most double a quiet one's p99 | 1,771 ms against 689 ms, which measures the busy machine |
+
+The tester wrote the five corrected copies, and nobody reviewed them. Each script ran once, with its default case.
 
 ## Not checked
 
