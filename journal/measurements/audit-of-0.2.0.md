@@ -112,7 +112,7 @@ They ran on 59a1088b, and the 7 of garbage collection on the build with lazy mer
 | Class | Scripts | Result |
 |---|---|---|
 | Expected to pass | 355 | 352 pass. One expects a fork's unlogged tables to be empty, one no longer reaches its page read, and one outlasted nginx's idle timeout on the busy machine. Corrected copies of all three pass |
-| Cases of the first findings | 20 | 17 pass. One masks an ordinary fork, which the manual replaces with `--detach`, and one has a mock of S3 without range requests. Corrected copies pass. One was not run |
+| Cases of the first findings | 19 | 16 pass. One masks an ordinary fork, which the manual replaces with `--detach`, and one has a mock of S3 without range requests. Corrected copies pass. One was not run |
 | Known not to pass | 23 | Two now pass: `upgrade_breaks_idempotent_fork` and `unreachable_owner_keeps_lease`. `cancel_flood_blocks_cancellation` still fails, three show deliberate behavior or a client's fault, and 15 no longer reach their trigger. Two overload scripts were not run |
 | Limits of speed and size | 21 | 15 pass. Five miss their limits, and one could not start its cluster in 120 s |
 
