@@ -4,7 +4,7 @@ A model tester who wrote none of the code recorded clients' requests on SQLite a
 [the guarantees](../../docs/reference/guarantees.md). It found no lost commit, wrong answer or leak between tenants. It found [two defects](#defects): a restore revived the tokens of a
 retired key, and a pinned fork refused transactions during a rolling restart. Both are fixed.
 
-59a1088b was a release build without LTO, and the [later builds](#the-repetition) were development builds. The machine's 32 cores had a load average of 70 to 280 from other work, so the counts are small, and no latency was checked.
+59a1088b was a release build without LTO, and the later ones were development builds, except two that were tested before they landed. The machine's 32 cores were shared with other work, at load averages of up to 280, so the counts are small, and no latency was checked.
 
 ## Method
 
@@ -39,17 +39,22 @@ One more run was discarded: it waited for a fully healthy cluster between two re
 
 ## Counts
 
-| | 59a1088b |
-|---|---|
-| Acknowledged commits; those on PostgreSQL | 6,801; 1,993 |
-| Of those: pooled; on a pinned fork; through the extension; of over 11 MB | 805; 559; 507; 32 |
-| Commits with an unknown outcome that had applied | 10 |
-| Checked reads; checked forks and resets | 15,719; 626 |
-| Reads among 100 concurrent pooled clients | 903 |
-| Restores from the archive; those refused for a gap; restored branches that were read | 46; 8; 145 |
-| Faults; those that slowed a node or lost packets; rolling restarts | 128; 33; 39 |
-| Emptied or rolled-back disks; tenant moves | 11; 100 |
-| Violations | 4, all of [the second defect](#defects) |
+| Five runs each | 59a1088b | 67c9a93d, the code of 0.2.0 |
+|---|---|---|
+| Acknowledged commits; those on PostgreSQL | 6,801; 1,993 | 16,904; 3,809 |
+| Of those: pooled; on a pinned fork; through the extension; of over 11 MB | 805; 559; 507; 32 | 1,587; 1,841; 1,100; 94 |
+| Commits with an unknown outcome that had applied | 10 | 1 |
+| Checked reads; checked forks and resets | 15,719; 626 | 32,364; 917 |
+| Reads among 100 concurrent pooled clients | 903 | 1,909 |
+| Restores from the archive; those refused for a gap; restored branches that were read | 46; 8; 145 | 54; 0; 126 |
+| Faults; those that slowed a node or lost packets; rolling restarts | 128; 33; 39 | 97; 25; 13 |
+| Emptied or rolled-back disks; tenant moves | 11; 100 | 15; 151 |
+| Violations | 4, all of [the second defect](#defects) | 0 |
+
+At 67c9a93d, each node was restarted once with the same binary. The only build with a second cluster version has the protocol version before 0.2.0, so **no upgrade from the released code was tested.**
+
+These also passed at 67c9a93d: the scripts of both defects, 32 earlier reproduction scripts, a walk with 7 restores, 4 branch upgrades, one run of bulk writers on PostgreSQL with 231 commits and 13 forks, and
+one walk over large forks with 355 reads. The sections below describe those tests.
 
 ## Restores and revocations
 
@@ -81,9 +86,9 @@ cached and unlogged sequences was repeated. All 1,224 large objects had their la
 | Cluster A retires a signing key, and B, which was restored from A earlier, still lists it. After `restore --keep-tokens` of A's newest backup, a new cluster accepts that key's tokens, once it has imported B's keys for any tenant | A cluster that had never imported the key kept no record of its retirement | Fixed in a81f1074 |
 | From 10 s after SIGTERM until its exit, the owner of a pinned SQLite fork refuses each new interactive transaction that another node forwards to it: 107 of 172, and none on an ordinary fork | The forwarding node returns the owner's `unavailable` | Fixed in 992986bb: 191 of 191 succeed |
 
-## The repetition
+## An overloaded repetition
 
-Four of the runs were repeated at once on a build that has the fixes, PostgreSQL's write queue and the lazy merges, but not acdbdc20, 49fabd96 or the last changes to admission and scheduling.
+Four of the runs were repeated at once on an intermediate build that has the fixes, PostgreSQL's write queue and the lazy merges.
 They had 992 acknowledged commits, 3,049 checked reads, 64 forks, 18 restores and 54 faults, and no loss, wrong answer or leak. **Ten requests failed without an injected fault,** at a load average of 130 to 150:
 
 | Requests | Error | Circumstances |
@@ -92,8 +97,7 @@ They had 992 acknowledged commits, 3,049 checked reads, 64 forks, 18 restores an
 | 1 | `outcome_unknown`, "the reply has expired" | A forwarded request took 12 s |
 | 7 | `53300` for a direct session | At the first, 85 slow requests were open on a branch with 97 sessions |
 
-A lack of CPU time is the likely cause, but no control shows that. The archive did not cover 27 of 45 requested times.
-The rolling upgrade could not be repeated: the build with the second cluster version has the protocol version before 0.2.0.
+The archive did not cover 27 of 45 requested times. A lack of CPU time is the likely cause: the runs at 67c9a93d, at most three at a time on a less busy machine, had no such failure or gap.
 
 ## Changes that were tested before they landed
 
@@ -107,7 +111,7 @@ The rolling upgrade could not be repeated: the build with the second cluster ver
 
 ## Earlier reproduction scripts
 
-They ran on 59a1088b, and the 7 of garbage collection on the build with lazy merges. None shows a regression. After the changes, 28 short ones of PostgreSQL, commits and storage passed again.
+They ran on 59a1088b, and the 7 of garbage collection on the build with lazy merges. None shows a regression.
 
 | Class | Scripts | Result |
 |---|---|---|
@@ -128,4 +132,4 @@ The tester wrote the five corrected copies, and nobody reviewed them. Each scrip
 
 ## Not checked
 
-Quotas and latency; wrong clocks; frozen disks and lost unsynced writes; TLS; cgroups; S3 as the archive's location; PostgreSQL 16 and 17; how many commits were forwarded or bypassed the log.
+Quotas and latency; wrong clocks; frozen disks and lost unsynced writes; TLS; cgroups; S3 as the archive's location; PostgreSQL 16 and 17; how many commits were forwarded or bypassed the log; a release build of 67c9a93d, and the rest of the reproduction scripts on it.
