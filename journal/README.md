@@ -214,6 +214,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 ### PostgreSQL on one machine
 
 - [Measuring PostgreSQL beside its peers, and where its time goes](measurements/postgres-benchmarks.md)
+- [Pagefork beside Neon, template databases and file copies](measurements/peers.md)
 - [The cost of starting a PostgreSQL instance](measurements/postgres-start-time.md)
 - [The PostgreSQL branch job without FUSE](measurements/postgres-job-without-fuse.md)
 - [The PostgreSQL branch job at 200 jobs a second](measurements/postgres-job-at-200.md)
