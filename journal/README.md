@@ -208,6 +208,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [What the fixes after add4b200 cost](measurements/cost-of-durability-fixes.md)
 - [The SQLite branch job with sender pacing, the hot branch and a bulk load](measurements/sqlite-job-with-sender-pacing.md)
 - [The SQLite branch job with prefetching, on the standard data](measurements/sqlite-job-with-prefetching.md)
+- [Both branch jobs at full length, on 0.2.0](measurements/release-0.2.0.md)
 - [Full-length runs of the noisy-neighbor benchmark](measurements/noisy-neighbor-runs.md)
 - [The figures of earlier commits](measurements/earlier-figures.md)
 

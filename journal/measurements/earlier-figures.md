@@ -1,7 +1,7 @@
 # The figures of earlier commits
 
 The manual's performance page had these figures until 59a1088b. They come from about 18 commits, and "now" means the commit that each section names.
-[Performance](../../docs/reference/performance.md) now has one commit's figures.
+[Performance](../../docs/reference/performance.md) has the current ones.
 
 Each figure is from `cargo run --release -- bench NAME` with default flags, unless the flags are given.
 [Benchmarks](../../docs/reference/benchmarks.md) defines the workloads. Every answer was checked against a model, and none was wrong.
