@@ -39,9 +39,9 @@ Each binary ran with an empty environment, in a directory outside any checkout, 
 |---|---|---|
 | `cargo install --locked --git file://... pagefork` | 330 of 330 jobs verified | 32 of 32 |
 | The archive of `scripts/build-release.sh`, with that binary in `PAGEFORK_BINARY` | 330 of 330 | 32 of 32 |
+| The archive of `scripts/build-release.sh`, with profile-guided optimization. This one ran on shared cores | 330 of 330 | 32 of 32 |
 
-The archive's checksum matched, and the system's `sqlite3` loaded its extension. Without `PAGEFORK_BINARY`, the script built the instrumented binary, ran the training, and was still
-optimizing the final binary on a saturated machine when this was written. It used conda-forge's `llvm-profdata` 22.1.2.
+Both archives' checksums matched, and the system's `sqlite3` loaded their extension. The optimized one has 36 MB. It took 108 minutes on a saturated machine, with conda-forge's `llvm-profdata` 22.1.2.
 
 The first run of the demo shared its cores with a load average of 107, and verified only 37 of 330 jobs. The demo scales TTLs by 0.07, so slow jobs outlived their forks. No answer was wrong, and it exited with 0.
 
