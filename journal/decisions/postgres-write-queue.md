@@ -51,7 +51,7 @@ phases read back. The copies through shared memory and the remaining context swi
 
 With the first three changes, one profiled run on 8 cores took 2.3 times the stock server's CPU time, and the query node's part fell from 17.9 to 7.4 s. Under heavy load from other programs the same build took 3.5 and 4.3 times:
 the statement then lasts long enough for several checkpoints, after each of which its pages came from storage. That led to the fourth change.
-**The backfill has not been measured with all four changes,** nor each change by itself.
+With all four changes, three runs beside the test suite took 2.8, 2.3 and 3.0 times the stock server's CPU time, which meets the limit, and 5.7, 2.2 and 5.0 times its elapsed time. No change was measured by itself.
 
 ## Concurrent copies of a database
 

@@ -30,7 +30,7 @@ The process's own memory is outside the budget, as before. A node with a full ca
 shares are all full exceeds its budget by about 150 MiB. Each tenant's schema read through Neon's API can take 16 MiB, uncounted.
 With a budget below 819 MiB, the limit for requests stays at 128 MiB so that the largest request fits, and the account grows by the difference.
 
-## Freed memory
+## Open: freed memory
 
 A model tester ran 24 SQLite clients of four tenants with values of 8 to 40 MB, two PostgreSQL loads and a quiet writer against a budget of 512 MiB.
 Only the large statements were refused, no quiet commit failed, and every share returned to under 1 MB. The account's own refusal was not reached, because SQLite's limit came first.
@@ -38,13 +38,8 @@ Only the large statements were refused, no quiet commit failed, and every share 
 **The process peaked at 1,149 MB, and still had 1,021 MB of anonymous memory 25 s later.** d13ccc8c had 1,255 and 1,127 MB. Only log and storage nodes call `limit_resident_memory`, which returns freed memory near the budget.
 With that call on the query node, an unoptimized build peaked at 746 MB and ended at 478, but that build also ran far fewer statements.
 
-That call's limit lies below the budget, where every query node with a full cache would stay. A query node now returns freed memory once its anonymous memory exceeds the budget by 256 MiB.
-Development builds ran side by side on a saturated machine, three times, with a budget of 512 MiB, a filled cache and 32 clients with values of 8 to 40 MB for 30 s:
+f10b9f87 returned freed memory once the anonymous memory exceeded the budget by 256 MiB. With a budget of 512 MiB and 32 such clients, three pairs of development builds peaked at 813, 801 and 812 MiB
+instead of 966, 817 and 1,042, and completed up to a third fewer statements. I had checked only that the SQLite job stays below that limit.
 
-| | Peak resident MiB | Completed statements |
-|---|---|---|
-| Before | 966, 817, 1,042 | 428, 392, 493 |
-| After | 813, 801, 812 | 288, 319, 499 |
-
-So such a load can get up to a third slower. With only large responses, the peaks were 756 to 815 MiB before and 777 to 787 after, and no run was slower.
-The overloaded branch job stayed 690 MiB below the new limit in one short run, whose cache may not have been full.
+**It was reverted, because the PostgreSQL job exceeds the limit.** At 150 jobs/s with 2,263 live forks, a query node had 1,895 MiB of anonymous memory against a limit of 1,448, so it returned each freed block at once.
+That probably caused [the slower commits](../measurements/postgres-job-variants.md#before-and-after) of 305a51d3, but the job was not timed again. What uses that memory is unknown. A fix must count the freed memory itself.

@@ -88,6 +88,9 @@ and one had its slowest commit after the last restart.
 That suggested a limit on concurrent stops. A repetition of the seed recorded the nodes' logs, the time of a separate `fdatasync`, and the stolen time of the 8 cores every 0.5 s.
 Its six stops took 0.7 to 1.2 s until the next start, and its slow seconds lay elsewhere, the slowest in a second with 32% to 40% stolen. So the guess was not confirmed, and nothing was changed.
 
+Four more runs upgraded a release build of 67c9a93d, two at a time and beside the test suite, with 9% to 11% of the time stolen. With PostgreSQL the slowest commits took 314, 219 and **1,099** ms, and 1, 1 and 2 jobs failed.
+With SQLite, 51 forks were refused and one commit took **6,250** ms. The causes were not examined, so **the limit of one second is not established.**
+
 ## What stands in the way
 
 - CI builds one binary. It runs two rules versions in the simulator, and the restarts under the branch job, but no two protocol versions. From the next release on, it can use the previous binary.

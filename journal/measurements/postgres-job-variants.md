@@ -23,6 +23,7 @@ The first two runs of each build were interrupted after their last window, so on
 | The query nodes' RPCs a job | 115 | 102 |
 
 **The cause of the slower commits was not found.** The fork change was neutral when it was switched within one build. The builds also differ in PostgreSQL's queued page writes and in the storage nodes' pacing and merges.
+The likeliest cause is [a limit on freed memory](../decisions/query-memory-account.md#open-freed-memory), which was reverted afterwards.
 
 | Request of the later build | In a job | Typical, ms | Slowest 1%, ms |
 |---|---|---|---|

@@ -3,10 +3,7 @@
 use std::{ffi::c_long, thread, time::Duration};
 
 use mimalloc::sys::mi_option_purge_delay;
-use procfs::{
-    page_size,
-    process::{Process, StatM},
-};
+use procfs::{page_size, process::Process};
 
 use crate::thread_cache::ThreadCachingAllocator;
 
@@ -16,8 +13,6 @@ static ALLOCATOR: ThreadCachingAllocator = ThreadCachingAllocator;
 const PURGE_DELAY_MILLIS: c_long = 10_000;
 /// What a busy log or storage process needs whatever its budget: code, threads, and RPC and I/O buffers.
 const PROCESS_BYTES: u64 = 128 << 20;
-/// Exceeds what a busy query node needs beyond its budget, so that an ordinary load keeps its freed memory.
-const QUERY_PROCESS_BYTES: u64 = 256 << 20;
 /// More than a process allocates between two checks.
 const HEADROOM_BYTES: u64 = 80 << 20;
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -34,25 +29,14 @@ pub fn disable_huge_pages() -> std::io::Result<()> {
     Ok(rustix::thread::disable_transparent_huge_pages(true)?)
 }
 
-/// For a log or storage node. Returns the part of `budget_bytes` that is left for its caches and buffers.
+/// Starts to return freed memory at once whenever the process is close to `budget_bytes`. Returns the
+/// part of the budget that is left for the node's caches and buffers.
 pub fn limit_resident_memory(budget_bytes: u64) -> u64 {
-    return_freed_memory_above(budget_bytes.saturating_sub(HEADROOM_BYTES), |usage| usage.resident);
-    budget_bytes.saturating_sub(PROCESS_BYTES).max(budget_bytes / 4)
-}
-
-/// A query node's budget does not cover the process's own memory, nor what it shares with PostgreSQL instances.
-pub fn limit_query_memory(budget_bytes: u64) {
-    return_freed_memory_above(budget_bytes.saturating_add(QUERY_PROCESS_BYTES), |usage| {
-        usage.resident.saturating_sub(usage.shared)
-    });
-}
-
-/// Starts to return freed memory at once whenever the pages of `count_pages` exceed `limit_bytes`.
-fn return_freed_memory_above(limit_bytes: u64, count_pages: fn(&StatM) -> u64) {
     thread::spawn(move || {
         loop {
             let usage = Process::myself().and_then(|process| process.statm());
-            if usage.is_ok_and(|usage| count_pages(&usage) * page_size() > limit_bytes) {
+            if usage.is_ok_and(|usage| usage.resident * page_size() + HEADROOM_BYTES > budget_bytes)
+            {
                 mimalloc::collect(true);
                 mimalloc::option_set(mi_option_purge_delay, 0);
             } else {
@@ -61,31 +45,5 @@ fn return_freed_memory_above(limit_bytes: u64, count_pages: fn(&StatM) -> u64) {
             thread::sleep(CHECK_INTERVAL);
         }
     });
-}
-
-#[cfg(test)]
-mod tests {
-    use std::{hint::black_box, time::Instant};
-
-    use super::*;
-
-    #[test]
-    fn return_the_freed_memory_of_an_idle_query_node() {
-        const BLOCK_BYTES: usize = 8 << 20;
-        let is_above_limit = || {
-            let usage = Process::myself().unwrap().statm().unwrap();
-            (usage.resident - usage.shared) * page_size() > QUERY_PROCESS_BYTES
-        };
-        delay_memory_release();
-        let block_count = 2 * QUERY_PROCESS_BYTES as usize / BLOCK_BYTES;
-        let blocks = black_box(Vec::from_iter((0..block_count).map(|_| vec![1u8; BLOCK_BYTES])));
-        assert!(is_above_limit());
-        drop(blocks);
-        limit_query_memory(0);
-        let deadline = Instant::now() + Duration::from_secs(60);
-        while is_above_limit() {
-            assert!(Instant::now() < deadline, "the process keeps its freed memory");
-            thread::sleep(CHECK_INTERVAL);
-        }
-    }
+    budget_bytes.saturating_sub(PROCESS_BYTES).max(budget_bytes / 4)
 }

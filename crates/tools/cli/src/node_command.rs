@@ -126,7 +126,6 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
             report_readiness(storage_node.await?);
         }
         NodeRole::Query => {
-            memory::limit_query_memory(config.memory_budget_bytes);
             let certificate = options.tls.open_certificate()?;
             let http_listener = TcpNetwork::bind_listener(&options.http_listen).await?;
             let scheme = if certificate.is_some() { "https" } else { "http" };
